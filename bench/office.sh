@@ -43,7 +43,7 @@ with subprocess.Popen([*sys.argv[2:], "--to", f"http://127.0.0.1:{server.server_
 
 employer() {
     bank 0 "accounts/$alice/deposits/wages" -X PUT --json "{\"amount\": \"$((100 * rows))\"}" > out
-    (echo address,amount,reference && seq "$rows" | awk "{ print \"$bob,\" 1 + \$1 % 97 \",wage-\" \$1 }") > wages.csv
+    (echo address,amount_minor,reference && seq "$rows" | awk "{ print \"$bob,\" 1 + \$1 % 97 \",wage-\" \$1 }") > wages.csv
     for what in "pay --batch" "the same again"; do
         timed "$what" "$tallyline" pay --dir net --from alice --batch wages.csv --report paid.csv
     done

@@ -71,7 +71,7 @@ class Customers:
         what = ["--to", rows[0][0], "--amount", rows[0][1], "--reference", rows[0][2]]
         if len(rows) > 1:
             what = ["--batch", f"{name}.csv", "--new-since", str(begun_at)]
-            lines = ["address,amount,reference", *map(",".join, rows)]
+            lines = ["address,amount_minor,reference", *map(",".join, rows)]
             (self.net.folder / what[1]).write_text("\n".join(lines) + "\n")
         line = [str(self.net.program), "pay", "--network", "network.toml", "--wallet", f"wallets/{name}", *what]
         with self.away[name]:

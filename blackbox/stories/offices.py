@@ -35,7 +35,7 @@ async def a_batch_pays_each_row_once(stage: Stage) -> str:
             f"wage {month} no {n}": (str(chance.choice(staff).account), chance.randint(1, 200)) for n in range(ROWS)
         }
         file.write_text(
-            "address,amount,reference\n" + "".join(f"{to},{it},{name}\n" for name, (to, it) in rows.items())
+            "address,amount_minor,reference\n" + "".join(f"{to},{it},{name}\n" for name, (to, it) in rows.items())
         )
         return rows
 

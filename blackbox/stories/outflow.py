@@ -183,7 +183,7 @@ async def is_told_why(stage: Stage, sdk: bool) -> str:
     verdict("may still go through" in said[-1]["error"], f"the payer is told: {said[-1]['error']}")
     if not sdk:
         (file := stage.session.folder / "wages.csv").write_text(
-            f"address,amount,reference\n{shop.account},{LIMIT + 1},car\n"
+            f"address,amount_minor,reference\n{shop.account},{LIMIT + 1},car\n"
         )
         bill = "--batch", file, "--report", file.with_name("paid.csv")
         await expect(is_told, "a batch's payer is told of its bank's limit")

@@ -96,6 +96,16 @@ class Offline(unittest.TestCase):
                 wallet.catch_up()
         self.assertEqual(rests, [(160, 1), (320, 1)])
 
+    def test_only_fresh_and_whole_lists_show_that_a_payment_has_not_gone_back(self):
+        wallet = Wallet(Vectors.network, self.key, 0)
+        paid = payment(json.loads((VECTORS / "payments.jsonl").read_text().splitlines()[0])["bytes"])
+        sound = {"payments": [], "next": None, "horizon": None, "fresh": True}
+        for lack in ({"fresh": False}, {"horizon": paid.issued_at}, {"next": "more"}):
+            for lacking, expected in (("a", False), ("ab", None)):
+                wallet.ask = lambda url, lack=lack, lacking=lacking: sound | (lack if url[0] in lacking else {})
+                with patch.dict(wallet.network.urls, archives=["a", "b", "c"]):
+                    self.assertIs(wallet.has_gone_back(paid), expected)
+
     def test_an_account_that_has_paid_in_format_1_signs_nothing(self):
         for past in ({"paid_before": "1"}, {"paid_before": "0", "unsettled": [{"held": True}]}):
             wallet = Wallet(Vectors.network, self.key, 0)
@@ -154,10 +164,9 @@ class Devnet(unittest.TestCase):
     def test_a_bill_can_be_corrected_once_it_has_been_paid_back(self):
         wrong = self.python_pays(9, "rent")
         self.run_program(TALLYLINE, "refund", "--dir", self.dir, "--name", "bob", "--payment", wrong)
-        wallet = self.device()
-        while not (wallet.catch_up() and any(wallet.returned(it.payment) for it in wallet.proofs.values())):
-            wallet.pause(0.2, "the pay-back")
+        self.assertRaisesRegex(Refused, "paid back in full", self.python_pays, 9, "rent")
         self.assertNotEqual(self.python_pays(2, "rent"), wrong)
+        self.assertRaisesRegex(Refused, "paid already, with 2", self.python_pays, 9, "rent")
 
     def test_a_bill_is_paid_once_by_either_wallet(self):
         network, receipt = self.dir / "network.toml", self.dir / "rent.receipt"

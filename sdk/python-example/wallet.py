@@ -41,7 +41,7 @@ def call(url: str, bearer: str = "", /, **body: bytes | str | int) -> Any:
     if bearer:
         request.add_unredirected_header("Authorization", f"Bearer {bearer}")
     try:
-        with urlopen(request, timeout=2) as answer:
+        with urlopen(request, timeout=3) as answer:
             return json.load(answer)
     except HTTPError as problem:
         return json.load(problem)
@@ -60,6 +60,14 @@ def now() -> int:
     return time.time_ns() // 1000
 
 
+def pays_back(back: Payment, original: Payment, name: bytes) -> bool:
+    """A bank's treasury pays back from its account for orders."""
+    payee = original.payee
+    if payee.key == b"tallyline treasury".ljust(32, b"\0"):
+        payee = Account(payee.bank, b"tallyline orders".ljust(32, b"\0"))
+    return (back.payer, back.payee) == (payee, original.payer) and back.reference[:-2] == b"\xff" + name
+
+
 class Wallet:
     def __init__(self, network: Network, key_file: Path, timeout_s: float) -> None:
         key = tomllib.loads(key_file.read_text(encoding="utf-8-sig"))
@@ -74,6 +82,7 @@ class Wallet:
         self.settled: list[Range] = []
         self.released: list[Range] = []
         self.given_back = 0
+        self.may_lack_credits = False
         self.cancels: dict[Range, Payment] = {}
         self.copies: dict[bytes, int] = {}
         self.steps = 0
@@ -91,11 +100,14 @@ class Wallet:
             receipts = (proof for proof in self.proofs.values() if isinstance(proof, Confirmed))
             earlier = [it for it in receipts if (it.payment.payee, it.payment.reference) == (payee, reference)]
             for proof in sorted(earlier, key=lambda it: it.payment.amount != amount):
-                if proof.payment.amount == amount:
+                while (is_back := self.has_gone_back(proof.payment)) is None:
+                    self.pause(0.5, "the archives to show whether this bill's payment has gone back")
+                if proof.payment.amount != amount and not is_back:
+                    raise Refused(f"This bill has been paid already, with {proof.payment.amount}.")
+                if not is_back:
                     return proof
-                if self.returned(proof.payment) < proof.payment.amount:
-                    paid = f"This bill has been paid already, with {proof.payment.amount}"
-                    raise Refused(f"{paid}, and no archive has shown that all of that came back.")
+            if any(it.payment.amount == amount for it in earlier):
+                raise Refused("This bill's payment was paid back in full. If it is still due, give it a new reference.")
             if death and deadline - now() < 1_000_000:
                 return death
             if self.known + amount > allowance.limit:
@@ -104,6 +116,9 @@ class Wallet:
                     continue
                 if not fresh:
                     fresh = True
+                    continue
+                if self.may_lack_credits:
+                    self.pause(0.5, "the bank, which may lack some of the account's money")
                     continue
                 raise Refused(f"The account can spend only {max(0, allowance.limit - self.known)} now.")
             ending = self.finish(self.sign(allowance, payee, (self.known, self.known + amount), reference, deadline))
@@ -136,23 +151,28 @@ class Wallet:
         if self.steps % 16 == 0:
             time.sleep(1)
 
-    def returned(self, original: Payment) -> int:
-        """How much of a payment its payee has paid back, by the receipts that the archives give."""
-        name, amounts = original.id(self.network), {}
-        for url in self.network.urls["archives"]:
+    def has_gone_back(self, original: Payment) -> bool | None:
+        """Whether all of a payment has gone back. Receipts show a yes, and only most archives' fresh lists a no."""
+        name, archives, whole = original.id(self.network), self.network.urls["archives"], 0
+        amounts: dict[bytes, int] = {}
+        for url in archives:
             with untrusted(url):
-                for entry in self.ask(f"{url}/v1/payments?pays_back={name.hex()}&limit=500")["payments"]:
-                    if entry["state"] != "confirmed":
-                        continue
-                    given = self.ask(f"{url}/v1/payments/{entry['id']}/receipt")["proof"]
-                    proof = verify(self.network, b64decode(given))
-                    if not isinstance(proof, Confirmed):
-                        continue
-                    back = proof.payment
-                    is_back = (back.payer, back.payee) == (original.payee, original.payer)
-                    if is_back and back.reference[:-2] == b"\xff" + name:
-                        amounts[back.id(self.network)] = back.amount
-        return sum(amounts.values())
+                query, is_whole = {"pays_back": name.hex(), "limit": "500", "fresh": "true"}, True
+                for _ in range(100):
+                    page = self.ask(f"{url}/v1/payments?{urlencode(query)}")
+                    is_whole &= page["fresh"] is True and (page["horizon"] or -1) < original.issued_at
+                    for entry in page["payments"]:
+                        given = self.ask(f"{url}/v1/payments/{entry['id']}/receipt")["proof"]
+                        proof = verify(self.network, b64decode(given))
+                        if isinstance(proof, Confirmed) and pays_back(proof.payment, original, name):
+                            amounts[proof.payment.id(self.network)] = proof.payment.amount
+                    if page["next"] is None:
+                        whole += is_whole
+                        break
+                    query["cursor"] = page["next"]
+        if sum(amounts.values()) >= original.amount:
+            return True
+        return False if 2 * whole > len(archives) else None
 
     def allowance(self, fresh: bool = False) -> Allowance:
         """A fresh one waits for the bank to poll the archives. Only such a one is a reason to refuse."""
@@ -172,6 +192,7 @@ class Wallet:
                         return self.allowance(True)
                     raise Refused(REPLACED)
                 self.given_back = int(answer["released"])
+                self.may_lack_credits = answer.get("horizon") is not None and not answer.get("horizon_spares_credits")
                 return allowance
             self.pause(1, "the bank")
 
@@ -304,6 +325,8 @@ def main() -> int:
         wallet, payee = Wallet(Network(args.network), args.key, args.timeout_s), Account.parse(args.to.strip().lower())
         if args.amount <= 0 or not 0 < len(args.reference) <= 90 or payee == wallet.account:
             raise Refused("A bill needs an amount above zero, a reference of 1 to 90 bytes, and another payee.")
+        if args.proof and args.proof.is_file() and args.proof.read_bytes()[:3] not in (b"", b"TLY"):
+            raise Refused(f"{args.proof} is no proof, so it is not replaced. Name another file.")
         ending = wallet.pay(payee, args.amount, args.reference, now() + args.within_s * 1_000_000)
     except Invalid as rule:
         sys.exit(f"The address is {rule}.")

@@ -360,6 +360,11 @@ impl Release {
 }
 
 impl AccountState {
+    /// Whether `limit` is lower than the account's money would allow, as a daily limit may make it.
+    pub fn withholds_money(&self) -> bool {
+        u128::from(self.limit) < self.deposited.saturating_add(self.received).saturating_add(self.released)
+    }
+
     /// The allowance, if `account`'s bank signed it for `account`.
     pub fn allowance(&self, network: &Network, account: &Account) -> Result<Allowance, Invalid> {
         let allowance = Allowance {

@@ -14,6 +14,7 @@ mod log_source;
 mod membership;
 mod overdue;
 mod proof_files;
+mod result_file;
 mod runtime;
 mod statements;
 mod table;
@@ -45,9 +46,16 @@ struct Cli {
 }
 
 fn main() {
-    let (cli, began) = (Cli::parse(), std::time::Instant::now());
+    let cli = Cli::try_parse().unwrap_or_else(|error| {
+        if error.use_stderr() {
+            commands::withdraw_named_report();
+        }
+        error.exit()
+    });
+    let began = std::time::Instant::now();
     tallyline_service::raise_descriptor_limit();
-    let outcome = set_up(&cli.command).and_then(|()| cli.command.run()).and_then(|()| output::check());
+    let set_up = set_up(&cli.command).inspect_err(|_| commands::withdraw_named_report());
+    let outcome = set_up.and_then(|()| cli.command.run()).and_then(|()| output::check());
     tallyline_service::amendments::finish_canvasses(commands::paying::time_to_linger(began));
     exit::with(outcome)
 }

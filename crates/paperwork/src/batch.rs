@@ -88,13 +88,20 @@ fn read_sheet(
     let (addresses, ibans, references) =
         (sheet.column("address")?, sheet.column("iban")?, sheet.required("reference")?);
     addresses.or(ibans).ok_or("the header has no column `address` or `iban`".to_owned())?;
-    let (plain, minor) = (sheet.column("amount")?, sheet.column("amount_minor")?);
-    let (column, is_minor) = match (plain, minor, sheet.column(&in_decimals)?) {
-        (Some(column), None, None) | (None, Some(column), None) => (column, true),
+    let (column, is_minor) = match (
+        sheet.column("amount")?,
+        sheet.column("amount_minor")?,
+        sheet.column(&in_decimals)?,
+    ) {
+        (None, Some(column), None) => (column, true),
         (None, None, Some(column)) => (column, false),
-        _ => {
-            let found = quoted(&sheet.columns().join(", "));
-            return Err(format!("the header needs either `{in_decimals}`, in decimals, or one of `amount_minor` and `amount`, in minor units; it has {found}").into());
+        (bare, ..) => {
+            let (found, sample) = (quoted(&sheet.columns().join(", ")), amounts::readable(currency, 1250));
+            let fault = if bare.is_some() { "a column `amount` does not say its unit. " } else { "" };
+            return Err(format!(
+                "{fault}Give the amounts in one column: `{in_decimals}` if 1250 means 1250 {}, or `amount_minor` if it means {sample}. The header has {found}",
+                currency.code
+            ).into());
         }
     };
     let all = |names: &str| {
@@ -141,7 +148,9 @@ fn read_sheet(
                 .filter(|it| !it.is_empty())
                 .map_or(Ok(()), |it| amounts::check_currency(currency, it))?;
         }
-        days.iter().try_for_each(|&at| check_due(row.text(at)?, now))?;
+        let not_before = days
+            .iter()
+            .try_fold(Timestamp::ZERO, |latest, &at| due_from(row.text(at)?, now).map(|it| it.max(latest)))?;
         // A cut address fails its checksum, and a cut IBAN is not in the directory. But a cut can remove a currency or a day, or make
         // a day an earlier one.
         for (columns, whole_bytes) in [(&currencies, 1), (&days, dates::DATE_BYTES)] {
@@ -160,15 +169,6 @@ fn read_sheet(
                 .map_err(|fault| format!("{fault}; a column `{in_decimals}` takes decimals"))?,
             false => amounts::decimal(currency, row.text(column)?)?,
         };
-        let names_the_currency =
-            |at| row.text(at).is_ok_and(|it| amounts::check_currency(currency, it).is_ok());
-        if plain.is_some() && (!currencies.is_empty() || (0..sheet.columns().len()).any(names_the_currency)) {
-            let (number, as_minor) = (amount.0, amounts::readable(currency, amount.0.into()));
-            return Err(format!(
-                "the amount {number} beside a currency could be {number} {} or, in minor units, {as_minor}; name its column `{in_decimals}` for the first, or `amount_minor` for the second",
-                currency.code
-            ));
-        }
         if !has_total
             && !row.is_whole_through(column)
             && (is_minor || amounts::may_be_cut(currency, row.text(column)?))
@@ -183,6 +183,9 @@ fn read_sheet(
             payee,
             amount,
             reference: reference(text)?,
+            not_before,
+            is_by_directory: cell(addresses)?.is_empty(),
+            is_counted: false,
             was_marked: text != marked,
         })
     };
@@ -197,12 +200,14 @@ fn read_sheet(
     Ok(Batch { transfers, origin: None })
 }
 
-/// Fails unless a row's day has begun, however it is read. An empty cell asks for no day.
-fn check_due(cell: &str, now: Timestamp) -> Result<(), String> {
-    let is_due = |day: &jiff::civil::Date| dates::due_from(&day.to_string()).map(|from| from <= now);
-    let fault = match &cell_dates::readings(cell)[..] {
-        _ if cell.is_empty() => return Ok(()),
-        [.., latest] if is_due(latest)? => return Ok(()),
+/// The earliest start of a row's day. It fails unless that day has begun, however it is read. An empty cell asks for no day.
+fn due_from(cell: &str, now: Timestamp) -> Result<Timestamp, String> {
+    let start = |day: &jiff::civil::Date| dates::due_from(&day.to_string());
+    let is_due = |day| start(day).map(|from| from <= now);
+    let days = cell_dates::readings(cell);
+    let fault = match &days[..] {
+        _ if cell.is_empty() => return Ok(Timestamp::ZERO),
+        [.., latest] if is_due(latest)? => return start(&days[0]),
         [] => "is not a date such as 2027-01-31".to_owned(),
         [one, .., other] if is_due(one)? => format!("could be {one} or {other}; write it as one of those"),
         _ => "is still to come, and payments are made at once; run it on that day".to_owned(),

@@ -69,6 +69,13 @@ pub(crate) fn due_from(text: &str) -> Result<Timestamp, String> {
     }
 }
 
+/// The earliest moment that an XML time may mean. One with no offset may have been written in any zone.
+pub(crate) fn earliest(text: &str) -> Option<Timestamp> {
+    let text = text.trim();
+    let time = text.parse().or_else(|_| text.parse().and_then(|it| jiff::tz::offset(14).to_timestamp(it)));
+    time.ok().map(|it: jiff::Timestamp| Timestamp(it.as_microsecond().max(0) as u64))
+}
+
 /// A whole [`day`], or one moment: microseconds since 1970, or a time such as `2027-01-31 16:00` or `2027-01-31T16:00:00+01:00`.
 pub fn span(text: &str) -> Result<Range<Timestamp>, String> {
     let text = text.trim();

@@ -20,7 +20,7 @@ pub mod xml;
 pub use batch::{Batch, MAX_BYTES};
 pub use category::Category;
 pub use directory::Directory;
-pub use repeats::{Earlier, REPEAT_WINDOW, Repeats};
+pub use repeats::{Earlier, Likeness, REPEAT_WINDOW, Repeats};
 pub use transfer::{MAX_TRANSFERS, Transfer};
 
 /// What is wrong with a file, as sentences that each name their row.

@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use serde::Deserialize;
-use tallyline_protocol::{Account, Currency, Timestamp, pasted};
+use tallyline_protocol::{Account, Currency, MAX_ISSUED_AHEAD, Timestamp, pasted};
 
 use crate::transfer::{reference, too_many};
 use crate::{Directory, Faults, MAX_TRANSFERS, Transfer, amounts, dates, quoted, xml};
@@ -36,6 +36,7 @@ struct Message {
 #[serde(rename_all = "PascalCase")]
 struct Header {
     msg_id: String,
+    cre_dt_tm: Option<String>,
     nb_of_txs: String,
     ctrl_sum: Option<String>,
 }
@@ -134,6 +135,9 @@ pub(crate) fn read(
     let Message { grp_hdr: header, pmt_inf: groups } = parse(&text)?;
     let (mut faults, mut transfers, mut rows) = (Faults::default(), Vec::new(), 1..);
     let message_id = header.msg_id.trim().to_owned();
+    // A time that is still to come shows only that its writer's clock or zone is wrong.
+    let made_at =
+        header.cre_dt_tm.as_deref().and_then(dates::earliest).filter(|&it| it <= now + MAX_ISSUED_AHEAD);
     // They are counted for each payee, so that moving or removing one payee's transaction renames nobody else's.
     let mut unnamed = HashMap::<Account, usize>::default();
     let mut name =
@@ -149,13 +153,14 @@ pub(crate) fn read(
                 )),
             }
         }
-        let checked =
-            group.check(&groups[0], directory, payer, now).and_then(|()| match &transfers[first..] {
-                whole if whole.len() == group.cdt_trf_tx_inf.len() => {
-                    check_totals(currency, whole, &group.nb_of_txs, &group.ctrl_sum)
-                }
-                _ => Ok(()),
-            });
+        let checked = group.check(&groups[0], directory, payer, now).and_then(|due_from| {
+            let own = &mut transfers[first..];
+            own.iter_mut().for_each(|it| it.not_before = due_from.max(made_at.unwrap_or_default()));
+            match own.len() == group.cdt_trf_tx_inf.len() {
+                true => check_totals(currency, own, &group.nb_of_txs, &group.ctrl_sum),
+                false => Ok(()),
+            }
+        });
         checked.unwrap_or_else(|fault| {
             faults.add(format_args!("PmtInf {}: {fault}", quoted(&group.pmt_inf_id)))
         });
@@ -204,13 +209,14 @@ fn check_totals(
 }
 
 impl Group {
+    /// Returns the time from which it may be paid.
     fn check(
         &self,
         first: &Self,
         directory: &Directory,
         payer: Account,
         now: Timestamp,
-    ) -> Result<(), String> {
+    ) -> Result<Timestamp, String> {
         if !matches!(self.pmt_mtd.trim(), "TRF" | "TRA") {
             return Err(format!("its PmtMtd is {}, and only transfers can be paid", quoted(&self.pmt_mtd)));
         }
@@ -229,13 +235,14 @@ impl Group {
         }
         let When { text, dt, dt_tm } = &self.reqd_exctn_dt;
         let date = dt.as_ref().or(dt_tm.as_ref()).or(text.as_ref()).map_or("", |date| date.trim());
-        if dates::due_from(date)? > now {
+        let due_from = dates::due_from(date)?;
+        if due_from > now {
             return Err(format!(
                 "its ReqdExctnDt is {}, and payments are made at once; run it on that day",
                 quoted(date)
             ));
         }
-        Ok(())
+        Ok(due_from)
     }
 }
 
@@ -249,17 +256,19 @@ impl Transaction {
     ) -> Result<Transfer, String> {
         let money = self.amt.instd_amt.as_ref().ok_or("it has no InstdAmt")?;
         amounts::check_currency(currency, &money.currency)?;
-        let payee = self.cdtr_acct.as_ref().ok_or("it has no CdtrAcct")?.account(directory)?;
+        let account = self.cdtr_acct.as_ref().ok_or("it has no CdtrAcct")?;
+        let (payee, id) = (account.account(directory)?, self.pmt_id.end_to_end_id.trim());
         // Remittance text such as "Salary" comes again each month, so it cannot name a bill.
-        let reference = match self.pmt_id.end_to_end_id.trim() {
-            id if pasted::code(id).eq_ignore_ascii_case(NOT_PROVIDED) => reference(&name(payee))?,
-            id => reference(id)?,
-        };
+        let is_counted = pasted::code(id).eq_ignore_ascii_case(NOT_PROVIDED);
+        let reference = if is_counted { reference(&name(payee))? } else { reference(id)? };
         Ok(Transfer {
             row,
             payee,
             amount: amounts::plain(currency, &money.amount)?,
             reference,
+            not_before: Timestamp::ZERO,
+            is_by_directory: account.address().is_none(),
+            is_counted,
             was_marked: false,
         })
     }
@@ -274,11 +283,15 @@ impl CashAccount {
         }
     }
 
-    /// Nothing if it has neither an address nor an IBAN that is listed. An address is longer than the schema lets `Othr` be, so a
-    /// valid file can carry one only as a proxy.
-    fn known(&self, directory: &Directory) -> Result<Option<Account>, String> {
+    /// An address is longer than the schema lets `Othr` be, so a valid file can carry one only as a proxy.
+    fn address(&self) -> Option<&str> {
         let mut ids = self.prxy.iter().chain(&self.id.othr).map(|it| it.id.trim());
-        match (ids.find(|id| id.get(..3).is_some_and(|it| it.eq_ignore_ascii_case("tl1"))), &self.id.iban) {
+        ids.find(|id| id.get(..3).is_some_and(|it| it.eq_ignore_ascii_case("tl1")))
+    }
+
+    /// Nothing if it has neither an address nor an IBAN that is listed.
+    fn known(&self, directory: &Directory) -> Result<Option<Account>, String> {
+        match (self.address(), &self.id.iban) {
             (Some(text), iban) => directory.confirm(text, iban.as_deref().unwrap_or_default()).map(Some),
             (None, iban) => Ok(iban.as_ref().and_then(|iban| directory.find(iban).ok())),
         }

@@ -1,8 +1,11 @@
-//! The guard against a file that is exported or typed again with other references.
+//! The guard against paying a row that has been paid under another name.
 //!
-//! Nothing in `wage Jan` and `Lohn Januar` shows whether they are one bill or two, so no reference is read for its meaning. A row
-//! may repeat a payment if that has the row's payee and amount, is recent, and belongs to no row of the file.
+//! A payee and a reference name a bill, and either can change while the bill stays the same: a file is exported again in other
+//! words, or the directory gets a new address for an IBAN. Nothing in `wage Jan` and `Lohn Januar` shows whether they are one bill
+//! or two, so no reference is read for its meaning. The guard looks at *stray* payments, which no row of the file names, and refuses
+//! an unpaid row that has a [`Likeness`] to one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
@@ -12,6 +15,8 @@ use crate::{Batch, Transfer};
 
 /// For how long a payment is recent by default. It covers a long weekend, and lets weekly pay pass even if it is a day early.
 pub const REPEAT_WINDOW: Duration = Duration::from_secs(5 * 24 * 3600);
+/// One or two payees who are paid again within days, in other amounts, are an office's ordinary business.
+const LEAST_PAYEES: usize = 3;
 
 /// A bill's payment that is final, or may yet be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,49 +29,125 @@ pub struct Earlier {
     pub issued_at: Timestamp,
 }
 
-/// The payments that a batch's rows may repeat.
+/// Why a row may repeat a stray payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Likeness {
+    /// The directory names the row's payee, and the payment has the row's reference and amount. It may be of any age.
+    Reference,
+    /// The payment is recent, and has the row's payee and amount.
+    Amount,
+    /// The payment is recent and has the row's payee, and the file as a whole looks as if it had been made again: another row has a
+    /// likeness of [amount](Self::Amount), or most of its payees have recent stray payments.
+    Payee,
+}
+
+/// The stray payments that a batch's rows may repeat.
 pub struct Repeats<'a> {
-    since: Timestamp,
+    batch: &'a Batch,
+    recent_since: Timestamp,
+    /// No earlier payment counts at all.
+    new_since: Timestamp,
     /// The payee and reference of each row.
     bills: HashSet<(Account, &'a [u8])>,
     /// The same for the rows that have a [former reference](Transfer::former_reference).
     former_bills: HashSet<(Account, Vec<u8>)>,
-    /// It has an entry for each row's payee and amount.
-    earlier: HashMap<(Account, Amount), Vec<Earlier>>,
+    strays: Vec<Earlier>,
+    /// The places in `strays` of the recent ones. It has an entry for each row's payee.
+    by_payee: HashMap<Account, Vec<usize>>,
+    /// The same for any age. It has an entry for the [`stem`] and amount of each row whose payee the directory names.
+    by_reference: HashMap<(Vec<u8>, Amount), Vec<usize>>,
+}
+
+/// What stays of a row's reference whatever the directory says. A count of one payee's transactions does not.
+fn stem(row: &Transfer) -> &[u8] {
+    let reference = unmarked(&row.reference);
+    if row.is_counted { without_count(reference) } else { reference }
+}
+
+fn unmarked(reference: &Reference) -> &[u8] {
+    reference.as_bytes().strip_prefix(b"'").unwrap_or(reference.as_bytes())
+}
+
+fn without_count(reference: &[u8]) -> &[u8] {
+    &reference[..reference.iter().rposition(|&it| it == b'/').map_or(0, |at| at + 1)]
 }
 
 impl<'a> Repeats<'a> {
-    /// Only payments that are dated `since` or later will count.
-    pub fn new(batch: &'a Batch, since: Timestamp) -> Self {
+    /// Payments are recent from [`REPEAT_WINDOW`] before `now`. With `new_since`, they are recent from then, and no others count.
+    pub fn new(batch: &'a Batch, now: Timestamp, new_since: Option<Timestamp>) -> Self {
         let rows = || batch.transfers.iter();
         let former = |row: &Transfer| Some((row.payee, row.former_reference()?.as_bytes().to_vec()));
+        let by_directory = rows().filter(|row| row.is_by_directory);
         Self {
-            since,
+            batch,
+            recent_since: new_since
+                .unwrap_or(Timestamp(now.0.saturating_sub(REPEAT_WINDOW.as_micros() as u64))),
+            new_since: new_since.unwrap_or_default(),
             bills: rows().map(|row| (row.payee, row.reference.as_bytes())).collect(),
             former_bills: rows().filter_map(former).collect(),
-            earlier: rows().map(|row| ((row.payee, row.amount), Vec::new())).collect(),
+            strays: Vec::new(),
+            by_payee: rows().map(|row| (row.payee, Vec::new())).collect(),
+            by_reference: by_directory.map(|row| ((stem(row).to_vec(), row.amount), Vec::new())).collect(),
         }
-    }
-
-    /// The date from which payments count.
-    pub fn since(&self) -> Timestamp {
-        self.since
     }
 
     /// Takes one of the payer's payments. They may come in any order.
     pub fn handle(&mut self, payment: Earlier) {
-        let (payee, reference) = (payment.payee, payment.reference.as_bytes());
-        if payment.issued_at >= self.since
-            && let Some(earlier) = self.earlier.get_mut(&(payee, payment.amount))
-            && !self.bills.contains(&(payee, reference))
-            && !self.former_bills.contains(&(payee, reference.to_vec()))
+        let Earlier { payee, amount, issued_at, ref reference, .. } = payment;
+        if issued_at < self.new_since
+            || self.bills.contains(&(payee, reference.as_bytes()))
+            || self.former_bills.contains(&(payee, reference.as_bytes().to_vec()))
         {
-            earlier.push(payment);
+            return;
         }
+        let (place, mut is_alike) = (self.strays.len(), false);
+        if let Some(places) = self.by_payee.get_mut(&payee).filter(|_| issued_at >= self.recent_since) {
+            places.push(place);
+            is_alike = true;
+        }
+        for stem in [unmarked(reference), without_count(unmarked(reference))] {
+            if let Some(places) = self.by_reference.get_mut(&(stem.to_vec(), amount)) {
+                places.push(place);
+                is_alike = true;
+            }
+        }
+        self.strays.extend(is_alike.then_some(payment));
     }
 
-    /// The payments so far that this row may repeat.
-    pub fn of(&self, row: &Transfer) -> &[Earlier] {
-        self.earlier.get(&(row.payee, row.amount)).map_or(&[], Vec::as_slice)
+    /// The rows at these `places` that may repeat a payment, each with the latest such payment. Only payments that `count` do.
+    pub fn find(
+        &self,
+        places: &[usize],
+        counts: impl Fn(&Earlier) -> bool,
+    ) -> BTreeMap<usize, (Likeness, &Earlier)> {
+        let counted = |places: &Vec<usize>| {
+            let mut counted =
+                Vec::from_iter(places.iter().map(|&at| &self.strays[at]).filter(|it| counts(it)));
+            counted.sort_by_key(|it| it.issued_at);
+            counted
+        };
+        // A later payment replaces an earlier one in each of these tables.
+        let recent = Vec::from_iter(self.by_payee.values().flat_map(counted));
+        let of_payee = HashMap::from_iter(recent.iter().map(|&it| (it.payee, it)));
+        let of_amount = HashMap::from_iter(recent.iter().map(|&it| ((it.payee, it.amount), it)));
+        let of_reference = HashMap::from_iter(
+            self.by_reference.iter().filter_map(|(key, it)| Some((key, counted(it).pop()?))),
+        );
+        let rows = || places.iter().map(|&at| (at, &self.batch.transfers[at]));
+        let is_made_again = rows().any(|(_, row)| of_amount.contains_key(&(row.payee, row.amount)))
+            || of_payee.len() >= LEAST_PAYEES.max(self.by_payee.len() / 2 + 1);
+        let likeness = |row: &Transfer| {
+            let moved =
+                row.is_by_directory.then(|| of_reference.get(&(stem(row).to_vec(), row.amount))).flatten();
+            (moved.map(|&it| (Likeness::Reference, it)))
+                .or_else(|| Some((Likeness::Amount, *of_amount.get(&(row.payee, row.amount))?)))
+                .or_else(|| Some((Likeness::Payee, *of_payee.get(&row.payee).filter(|_| is_made_again)?)))
+        };
+        rows().filter_map(|(at, row)| Some((at, likeness(row)?))).collect()
+    }
+
+    /// The payments that [`Self::find`] may ask about.
+    pub fn strays(&self) -> &[Earlier] {
+        &self.strays
     }
 }

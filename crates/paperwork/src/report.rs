@@ -78,14 +78,16 @@ pub fn csv(batch: &Batch, statuses: &[Status]) -> Vec<u8> {
     sheet::write(&HEADER, batch.transfers.iter().zip(statuses).map(row))
 }
 
-const HEADER: [&str; 7] = ["row", "address", "reference", "amount", "state", "id", "detail"];
+const HEADER: [&str; 7] = ["row", "address", "reference", "amount_minor", "state", "id", "detail"];
 /// How much of a file [`is_report`] needs.
 pub const HEAD_BYTES: u64 = 256;
 
 /// Whether a file that begins so was made by [`csv`] or [`pain002`].
 pub fn is_report(head: &[u8]) -> bool {
     let head = String::from_utf8_lossy(head);
-    head.trim_start_matches('\u{feff}').starts_with(&HEADER.join(",")) || head.contains(":xsd:pain.002.")
+    // Earlier releases called that column `amount`.
+    let header = head.trim_start_matches('\u{feff}').replacen(",amount,", ",amount_minor,", 1);
+    header.starts_with(&HEADER.join(",")) || head.contains(":xsd:pain.002.")
 }
 
 /// A `pain.002.001.03` for a `pain.001.001.03`, and otherwise a `pain.002.001.10`.

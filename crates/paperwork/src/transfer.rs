@@ -1,6 +1,6 @@
 //! One payment of a file, and the limits that every kind of file shares.
 
-use tallyline_protocol::{Account, Amount, Reference, pasted};
+use tallyline_protocol::{Account, Amount, Reference, Timestamp, pasted};
 
 use crate::quoted;
 
@@ -18,6 +18,13 @@ pub struct Transfer {
     pub amount: Amount,
     /// What for. It is never empty.
     pub reference: Reference,
+    /// When its file was made or its day of execution began, whichever is later. Zero if the file says neither. A payment from
+    /// before then may have been for another bill with the same name.
+    pub not_before: Timestamp,
+    /// Whether only the directory names its payee. An earlier run may then have paid it to another address.
+    pub(crate) is_by_directory: bool,
+    /// Whether its reference is the message's id and a count of its payee's transactions.
+    pub(crate) is_counted: bool,
     /// Whether an apostrophe that marked the reference as text was taken off.
     pub(crate) was_marked: bool,
 }

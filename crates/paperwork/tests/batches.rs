@@ -2,7 +2,7 @@
 
 use tallyline_paperwork::report::{self, Status};
 use tallyline_paperwork::{
-    Batch, Directory, Earlier, MAX_TRANSFERS, REPEAT_WINDOW, Repeats, amounts, dates, sheet,
+    Batch, Directory, Earlier, Likeness, MAX_TRANSFERS, Repeats, amounts, dates, sheet,
 };
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Account, Amount, Currency, PaymentId, Reference, Timestamp};
@@ -58,7 +58,7 @@ fn pain001() -> String {
 #[test]
 fn a_batch_is_the_same_however_it_was_saved() {
     let [_, ann, ben] = accounts();
-    let (clean, xml) = ("address,amount,reference\nANN,123450,März\nBEN,7,a & b\n", pain001());
+    let (clean, xml) = ("address,amount_minor,reference\nANN,123450,März\nBEN,7,a & b\n", pain001());
     let texts = [
         clean,
         "\u{feff}sep=;\r\nWages\r\n\r\nName;Reference;Amount (EUR);Address;\r\nA;März;1.234,50 €;ANN;\r\n;;;;\r\nB; a & b ;0,07;BEN",
@@ -123,36 +123,48 @@ fn a_fault_names_its_row_and_its_cause() {
     let xml = pain001();
     for (file, fault) in [
         ("", "no header"),
-        ("address,amount,reference\n", "no payments"),
-        ("address,amount\nANN,1", "no column `reference`"),
+        ("address,amount_minor,reference\n", "no payments"),
+        ("address,amount_minor\nANN,1", "no column `reference`"),
         ("address,Amount (€),reference\nANN,1,a", "`amount_eur`"),
         ("address,amount_usd,reference\nANN,1,a", "`amount_eur`"),
         (
-            "Title\r\n\r\naddress,amount,reference\r\nANN,1,a\r\n\r\nBEN,12.50,b",
+            "Title\r\n\r\naddress,amount_minor,reference\r\nANN,1,a\r\n\r\nBEN,12.50,b",
             "row 6: the amount \"12.50\"",
         ),
-        ("address,amount,reference\nANN,1,a\nANNq,1,b", "row 3: \"tl1"),
-        ("address,amount,reference\nANN,1,", "row 2: it has no reference"),
+        ("address,amount_minor,reference\nANN,1,a\nANNq,1,b", "row 3: \"tl1"),
+        ("address,amount_minor,reference\nANN,1,", "row 2: it has no reference"),
         ("address,amount_eur,reference\nANN,1.2505E+03,a", "what a spreadsheet makes"),
-        ("address,amount,reference\nANN,1,1.23E+11", "what a spreadsheet makes"),
+        ("address,amount_minor,reference\nANN,1,1.23E+11", "what a spreadsheet makes"),
         (
-            "address,amount,reference\nANN,1,rent\nBEN,1,rent\nANN,2,RENT\n",
+            "address,amount_minor,reference\nANN,1,rent\nBEN,1,rent\nANN,2,RENT\n",
             "row 4: it has the payee and reference of row 2",
         ),
         ("address,reference,amount_eur\nANN,a,12,50", "row 2: it has more cells"),
-        ("address,name,no,amount,reference,note\nANN,Lee, Ann,47,12,wage,\n", "row 2: it has more cells"),
-        ("address,amount,reference,\nANN,12,rent, June,\n", "row 2: it has more cells"),
-        ("BEN,7,a,\naddress,amount,reference\nANN,12,rent\n", "row 1: it is a payment above the header"),
-        ("address,amount,reference,name\nANN,1,a,\"Ann\nBEN,1,b,Ben\n", "row 2: a quotation mark"),
-        ("address,amount,reference,name\nANN,1,a,\"Ann\nBEN,1,b,\"Ben\n", "row 2: a quotation mark"),
+        (
+            "address,name,no,amount_minor,reference,note\nANN,Lee, Ann,47,12,wage,\n",
+            "row 2: it has more cells",
+        ),
+        ("address,amount_minor,reference,\nANN,12,rent, June,\n", "row 2: it has more cells"),
+        (
+            "BEN,7,a,\naddress,amount_minor,reference\nANN,12,rent\n",
+            "row 1: it is a payment above the header",
+        ),
+        ("address,amount_minor,reference,name\nANN,1,a,\"Ann\nBEN,1,b,Ben\n", "row 2: a quotation mark"),
+        ("address,amount_minor,reference,name\nANN,1,a,\"Ann\nBEN,1,b,\"Ben\n", "row 2: a quotation mark"),
         ("address,amount_eur,reference,note\nANN,12,50,wage,", "row 2: it has more cells"),
         ("address,amount_eur,reference,note\nANN,12,50,wage", "row 2: the amount may be \"12,50\""),
         ("address,reference,amount_eur,\nANN,wage,1,250.00", "row 2: the amount may be \"1,250.00\""),
-        ("Wages\nAnn,ANN,1,a\nname,address,amount,reference\nZoe,BEN,1,a", "row 2: it is a payment above"),
-        ("address,iban,amount,reference\nBEN,DE02,1,a\nANN,DE02,1,a", "row 3: it names two payees"),
+        (
+            "Wages\nAnn,ANN,1,a\nname,address,amount_minor,reference\nZoe,BEN,1,a",
+            "row 2: it is a payment above",
+        ),
+        ("address,iban,amount_minor,reference\nBEN,DE02,1,a\nANN,DE02,1,a", "row 3: it names two payees"),
         (&xml.replace("DE02</IBAN></Id>", "DE02</IBAN></Id><Prxy><Id>ANN</Id></Prxy>"), "two payees"),
-        ("address,amount,reference\nANN,1,007\nANN,1,7\n", "row 3: it has the payee and reference of row 2"),
-        ("iban,amount,reference\nDE03,1,a", "row 2: the IBAN \"DE03\" is not"),
+        (
+            "address,amount_minor,reference\nANN,1,007\nANN,1,7\n",
+            "row 3: it has the payee and reference of row 2",
+        ),
+        ("iban,amount_minor,reference\nDE03,1,a", "row 2: the IBAN \"DE03\" is not"),
         (&xml.replace("1234.57", "1234.58"), "CtrlSum"),
         (&xml.replace(">2<", ">3<"), "NbOfTxs"),
         (&xml.replace("'EUR'>0.07", "'CHF'>0.07"), "transaction 2 (\"a & b\"): it is in \"CHF\""),
@@ -162,7 +174,10 @@ fn a_fault_names_its_row_and_its_cause() {
         (&xml[..xml.len() - 30], "line 6"),
         (&xml.repeat(2), "a second message"),
         (&format!("<!DOCTYPE d [<!ENTITY a 'b'>]>{xml}"), "DOCTYPE"),
-        (&format!("address,amount,reference\n{}", "a,b,c\n".repeat(MAX_TRANSFERS + 1)), "more than 1000000"),
+        (
+            &format!("address,amount_minor,reference\n{}", "a,b,c\n".repeat(MAX_TRANSFERS + 1)),
+            "more than 1000000",
+        ),
     ] {
         let found = read(file).map(drop).expect_err(fault);
         assert!(found.contains(fault), "{found}, and not {fault}");
@@ -174,8 +189,8 @@ fn a_row_that_a_comma_in_a_number_gives_two_readings_is_refused() {
     for (header, row, number) in [
         ("address,amount_eur,reference,note", "ANN,12,50,wage", "12,50"),
         ("address,amount_eur,reference", "ANN,12,50", "12,50"),
-        ("address,amount,reference,note", "ANN,12,50,wage", "12,50"),
-        ("address,amount,reference,note", "ANN,1,250,wage", "1,250"),
+        ("address,amount_minor,reference,note", "ANN,12,50,wage", "12,50"),
+        ("address,amount_minor,reference,note", "ANN,1,250,wage", "1,250"),
         ("address,reference,amount_eur,note", "ANN,wage,12,5", "12,5"),
         ("address,reference,amount_eur,note,more", "ANN,wage,1,250.00", "1,250.00"),
         ("address,amount_eur,reference,note", "ANN,1 250,50€,wage", "1 250,50€"),
@@ -188,7 +203,7 @@ fn a_row_that_a_comma_in_a_number_gives_two_readings_is_refused() {
         assert!(found.starts_with("row 2: ") && found.contains(&format!("may be \"{number}\"")), "{found}");
     }
     for (header, row, amount, reference) in [
-        ("address,amount,reference", "ANN,12,50", 12, "50"),
+        ("address,amount_minor,reference", "ANN,12,50", 12, "50"),
         ("address,amount_eur,reference,note", "ANN,12.00,50,wage", 1200, "50"),
         ("address,amount_eur,reference,note", "ANN,\"12\",50,wage", 1200, "50"),
         ("address,amount_eur,reference,note", "ANN,\"12,50\",50,wage", 1250, "50"),
@@ -196,7 +211,7 @@ fn a_row_that_a_comma_in_a_number_gives_two_readings_is_refused() {
         ("address,amount_eur,reference,note", "ANN,12,3 months,rent", 1200, "3 months"),
         ("address;amount_eur;reference;note", "ANN;12;50;wage", 1200, "50"),
         ("amount_eur,reference,address,note", "12,50,ANN,wage", 1200, "50"),
-        ("address,reference,amount,note", "ANN,12,50,wage", 50, "12"),
+        ("address,reference,amount_minor,note", "ANN,12,50,wage", 50, "12"),
     ] {
         let batch = read(&format!("{header}\n{row}\n")).unwrap_or_else(|fault| panic!("{row}: {fault}"));
         assert_eq!(bills(&batch), [(accounts()[1], amount, reference.to_owned())], "{row}");
@@ -222,7 +237,7 @@ fn a_reference_stays_text_in_a_report_and_the_report_is_the_same_batch() {
     let batch = read(
         &references
             .iter()
-            .fold("address,amount,reference\n".to_owned(), |file, it| file + "ANN,5," + it + "\n"),
+            .fold("address,amount_minor,reference\n".to_owned(), |file, it| file + "ANN,5," + it + "\n"),
     )
     .unwrap();
     let statuses = vec![Status::Paid(PaymentId([7; 32])); references.len()];
@@ -254,7 +269,7 @@ fn a_reference_stays_text_in_a_report_and_the_report_is_the_same_batch() {
 fn what_a_spreadsheet_takes_for_a_date_a_sum_or_a_truth_is_marked_as_text_and_read_back() {
     for text in ["Jan-27", "2-Jan", "May 2027", "1 März 2027", "9:30 PM", "$5", "(5)", "TRUE", "＝1+1"] {
         assert_eq!(sheet::cell(text), format!("'{text}"));
-        let batch = read(&format!("address;amount;reference\nANN;1;'{text}\n")).unwrap();
+        let batch = read(&format!("address;amount_minor;reference\nANN;1;'{text}\n")).unwrap();
         assert_eq!(bills(&batch)[0].2, text);
     }
     for text in ["market 5", "wage May 2027", "May", "#17", "e-5", "true north"] {
@@ -322,12 +337,12 @@ fn a_status_report_says_how_far_each_group_got() {
 #[test]
 fn quotation_marks_neither_shorten_a_cell_nor_hide_a_row() {
     for file in [
-        "address,amount,reference\nANN,1,\"wage 20",
-        "address,reference,amount\nANN,wage,\"12\n",
-        "address;amount;reference;note\nANN;1;a;\"urgent\nBEN;1;b;screen 27\"\n",
-        "name;iban;amount;reference\nA;DE02;1;a\n\";DE02;1;b\n\";DE02;1;c\n",
-        "name;iban;amount;reference\n\";NO93 8601 1117 947;1;b\n\";DE02;1;c\n",
-        "address;amount;reference;\"note\nANN;1;a;27\"\nBEN;1;b;\n",
+        "address,amount_minor,reference\nANN,1,\"wage 20",
+        "address,reference,amount_minor\nANN,wage,\"12\n",
+        "address;amount_minor;reference;note\nANN;1;a;\"urgent\nBEN;1;b;screen 27\"\n",
+        "name;iban;amount_minor;reference\nA;DE02;1;a\n\";DE02;1;b\n\";DE02;1;c\n",
+        "name;iban;amount_minor;reference\n\";NO93 8601 1117 947;1;b\n\";DE02;1;c\n",
+        "address;amount_minor;reference;\"note\nANN;1;a;27\"\nBEN;1;b;\n",
     ] {
         assert!(read(file).map(drop).expect_err(file).contains("quotation mark"), "{file}");
     }
@@ -339,7 +354,7 @@ fn quotation_marks_neither_shorten_a_cell_nor_hide_a_row() {
         "\"1 High St\nLondon, SW19 5AE\"",
         "\"1 High St\nLondon, SW19 5AE United Kingdom\"",
     ] {
-        read(&format!("address,amount,reference,note\nANN,1,a,{note}")).expect(note);
+        read(&format!("address,amount_minor,reference,note\nANN,1,a,{note}")).expect(note);
     }
 }
 
@@ -347,10 +362,10 @@ fn quotation_marks_neither_shorten_a_cell_nor_hide_a_row() {
 fn a_file_that_is_cut_anywhere_is_refused_or_pays_only_whole_amounts_that_are_due() {
     for file in [
         "address,reference,amount_eur\nANN,wage,1250.00\nBEN,wage,75\n",
-        "address;amount;reference\r\nANN;1250;wage 2027-01\r\nBEN;75;\"27\"\" screen\"\r\n",
-        "amount, reference, address, note\n1250, \"wage\", ANN, soon\n75, rent, BEN\n",
+        "address;amount_minor;reference\r\nANN;1250;wage 2027-01\r\nBEN;75;\"27\"\" screen\"\r\n",
+        "amount_minor, reference, address, note\n1250, \"wage\", ANN, soon\n75, rent, BEN\n",
         "address,amount_minor,reference,note,currency\nANN,1,a,,EUR\nBEN,450000,b,soon,HUF\n",
-        "address,amount,reference,pay_date\nANN,1,a,2027-01-02\nBEN,1,\"b\",2027-01-29\n",
+        "address,amount_minor,reference,pay_date\nANN,1,a,2027-01-02\nBEN,1,\"b\",2027-01-29\n",
     ] {
         let file = spelled_out(file);
         // The last two files end with a row that must not be paid.
@@ -365,9 +380,9 @@ fn a_file_that_is_cut_anywhere_is_refused_or_pays_only_whole_amounts_that_are_du
         }
     }
     for whole in [
-        "amount,reference,address\n1,a,ANN",
-        "address,amount,reference,name\nANN,1,a,",
-        "address,amount,reference\nANN,1,a\n,,",
+        "amount_minor,reference,address\n1,a,ANN",
+        "address,amount_minor,reference,name\nANN,1,a,",
+        "address,amount_minor,reference\nANN,1,a\n,,",
     ] {
         read(whole).expect(whole);
     }
@@ -384,7 +399,8 @@ fn a_column_is_known_whatever_has_become_of_its_accents() {
         b"Ausf\xfchrungsdatum",
     ];
     for name in names {
-        let file = [b"address;amount;reference;", name, spelled_out("\nANN;1;a;HUF\n").as_bytes()].concat();
+        let file =
+            [b"address;amount_minor;reference;", name, spelled_out("\nANN;1;a;HUF\n").as_bytes()].concat();
         assert!(read_bytes(&file).map(drop).unwrap_err().contains("HUF"));
     }
 }
@@ -431,8 +447,7 @@ fn a_day_that_ends_at_24_is_the_start_of_the_next() {
 
 #[test]
 fn a_cell_that_is_quoted_after_a_space_must_be_closed() {
-    let whole =
-        "\"address\", \"amount\", \"reference\", \"note\"\n\"ANN\", \"5\", \"wage 2027-01\", \"thanks\"";
+    let whole = "\"address\", \"amount_minor\", \"reference\", \"note\"\n\"ANN\", \"5\", \"wage 2027-01\", \"thanks\"";
     assert_eq!(bills(&read(whole).unwrap())[0].2, "wage 2027-01");
     for file in [&whole[..whole.len() - 3], &whole[..whole.len() - 16], &whole.replace("\", \"thanks", ", b")]
     {
@@ -506,15 +521,16 @@ fn a_written_cell_is_quoted_if_any_delimiter_would_split_it() {
     assert_eq!(String::from_utf8(row).unwrap(), "\"x;=1+1;y\",\"a\tb\",\"27\"\"\",,plain\n");
 }
 
-#[test]
-fn a_row_may_repeat_only_a_recent_payment_of_its_payee_and_amount_that_no_row_names() {
-    let [_, ann, ben] = accounts();
-    let batch = read("address;amount;reference\nANN;5;new\nANN;5;old\nANN;5;'maj 27\nBEN;7;his\n").unwrap();
-    let since = Timestamp(NOW.0 - REPEAT_WINDOW.as_micros() as u64);
-    let counts = |payee, amount, text: &str, age_h: u64| {
-        let (mut repeats, reference) =
-            (Repeats::new(&batch, since), Reference::new(text.as_bytes()).unwrap());
-        let issued_at = Timestamp(NOW.0 - age_h * 3_600_000_000);
+/// The likeness of each row to these payments, which are given by payee, amount, reference and age in hours.
+fn likenesses(
+    file: &str,
+    new_since: Option<Timestamp>,
+    paid: &[(Account, u64, &str, u64)],
+) -> Vec<Option<Likeness>> {
+    let batch = read(file).unwrap();
+    let mut repeats = Repeats::new(&batch, NOW, new_since);
+    for &(payee, amount, text, age_h) in paid {
+        let (reference, issued_at) = (Reference::new(text.as_bytes()).unwrap(), hours_ago(age_h));
         repeats.handle(Earlier {
             id: PaymentId([7; 32]),
             payee,
@@ -522,7 +538,23 @@ fn a_row_may_repeat_only_a_recent_payment_of_its_payee_and_amount_that_no_row_na
             reference,
             issued_at,
         });
-        !repeats.of(&batch.transfers[0]).is_empty()
+    }
+    let places = Vec::from_iter(0..batch.transfers.len());
+    assert!(repeats.find(&places, |_| false).is_empty(), "a payment that is dead or has gone back counts");
+    let found = repeats.find(&places, |_| true);
+    places.iter().map(|at| found.get(at).map(|it| it.0)).collect()
+}
+
+fn hours_ago(hours: u64) -> Timestamp {
+    Timestamp(NOW.0 - hours * 3_600_000_000)
+}
+
+#[test]
+fn a_row_may_repeat_a_recent_payment_of_its_payee_and_amount_that_no_row_names() {
+    let [_, ann, ben] = accounts();
+    let file = "address;amount_minor;reference\nANN;5;new\nANN;5;old\nANN;5;'maj 27\nBEN;7;his\n";
+    let counts = |payee, amount, text: &str, age_h: u64| {
+        likenesses(file, None, &[(payee, amount, text, age_h)])[0].is_some()
     };
     assert!(counts(ann, 5, "other", 0) && counts(ann, 5, "", 120) && counts(ann, 5, "his", 1));
     assert!(!counts(ann, 5, "other", 121) && !counts(ann, 6, "other", 0) && !counts(ben, 5, "other", 0));
@@ -530,24 +562,93 @@ fn a_row_may_repeat_only_a_recent_payment_of_its_payee_and_amount_that_no_row_na
 }
 
 #[test]
+fn a_file_that_is_made_again_with_other_amounts_too_is_known_by_its_payees() {
+    let staff = [1, 2, 3, 4, 5, 6].map(|number| Sample::new(1, 6).account(number));
+    let refused = |rows: usize, paid: &[(usize, u64)], age_h| {
+        let rows: String = staff[..rows].iter().map(|it| format!("{it},100,Lohn\n")).collect();
+        let paid = Vec::from_iter(paid.iter().map(|&(at, amount)| (staff[at], amount, "wage", age_h)));
+        let found = likenesses(&format!("address,amount_minor,reference\n{rows}"), None, &paid);
+        String::from_iter(
+            found.iter().map(|it| it.map_or("-".to_owned(), |it| format!("{it:?}")[..1].to_owned())),
+        )
+    };
+    assert_eq!(refused(3, &[(0, 99), (1, 98), (2, 97)], 1), "PPP");
+    assert_eq!(refused(5, &[(0, 99), (1, 98), (2, 97)], 1), "PPP--");
+    assert_eq!(refused(3, &[(0, 100), (1, 98)], 1), "AP-");
+    assert_eq!(refused(3, &[(0, 99), (1, 98), (2, 97)], 121), "---");
+    assert_eq!(refused(6, &[(0, 99), (1, 98), (2, 97)], 1), "------");
+    assert_eq!(refused(2, &[(0, 99), (1, 98)], 1), "--");
+}
+
+#[test]
+fn a_row_by_iban_may_repeat_a_payment_of_any_age_to_an_address_that_the_directory_once_had() {
+    let ([_, ann, ben], former) = (accounts(), Sample::new(1, 6).account(3));
+    let (sheet, xml) = ("iban,amount_minor,reference\nDE012345,123450,März\nDE02,7,März\n", pain001());
+    let unnamed = xml.replace("März", "NOTPROVIDED").replace("a &amp; b", "NOTPROVIDED");
+    let moved = Some(Likeness::Reference);
+    for (file, new_since, paid, expected) in [
+        (sheet, None, (former, 123_450, "März", 9000), moved),
+        (sheet, None, (former, 123_450, "'März", 0), moved),
+        (&xml, None, (former, 123_450, "März", 9000), moved),
+        (&unnamed, None, (former, 123_450, "M1/1", 9000), moved),
+        // Both IBANs had one address then.
+        (&unnamed, None, (ben, 123_450, "M1/2", 9000), moved),
+        (&unnamed, None, (former, 123_450, "M2/1", 9000), None),
+        (sheet, None, (former, 123_451, "März", 0), None),
+        (sheet, None, (former, 123_450, "April", 0), None),
+        (sheet, Some(hours_ago(1)), (former, 123_450, "März", 2), None),
+        (sheet, Some(hours_ago(3)), (former, 123_450, "März", 2), moved),
+        (sheet, None, (ann, 123_450, "März", 0), None),
+        ("address,amount_minor,reference\nANN,123450,März\n", None, (former, 123_450, "März", 0), None),
+    ] {
+        assert_eq!(likenesses(file, new_since, &[paid])[0], expected, "{paid:?} {file}");
+    }
+}
+
+#[test]
+fn a_row_knows_from_when_it_can_have_been_paid() {
+    let (day, time) = (|text| dates::day(text).unwrap().start, |text| dates::span(text).unwrap().start);
+    let made = |at: &str| pain001().replace("</MsgId>", &format!("</MsgId><CreDtTm>{at}</CreDtTm>"));
+    let sheet = |date: &str| format!("address,amount_minor,reference,pay_date\nANN,1,a,{date}\n");
+    for (file, expected) in [
+        (pain001(), day("2027-01-01")),
+        (made("2026-12-20T10:00:00Z"), day("2027-01-01")),
+        (made("2027-01-10T10:00:00+01:00"), time("2027-01-10T09:00:00Z")),
+        (made("2027-01-10T15:00:00.5"), time("2027-01-10T01:00:00.5Z")),
+        (made("2027-03-01T10:00:00Z"), day("2027-01-01")),
+        (made("soon"), day("2027-01-01")),
+        (sheet("2027-01-02"), day("2027-01-02")),
+        (sheet("01/02/2026"), day("2026-01-02")),
+        (sheet(""), Timestamp::ZERO),
+    ] {
+        assert_eq!(read(&file).unwrap().transfers[0].not_before, expected, "{file}");
+    }
+}
+
+#[test]
 fn a_reference_is_taken_as_it_is_written() {
     for text in
         ["01/31/27", "Okt 27", "2027.10", "1,234", "007", "2100000000031390000", "M?rz", "'1001", "'rent"]
     {
-        assert_eq!(bills(&read(&format!("address;amount;reference\nANN;1;{text}\n")).unwrap())[0].2, text);
+        assert_eq!(
+            bills(&read(&format!("address;amount_minor;reference\nANN;1;{text}\n")).unwrap())[0].2,
+            text
+        );
     }
-    assert_eq!(read("address;amount;reference\nANN;1;März\nANN;1;MÃ¤rz\n").unwrap().transfers.len(), 2);
+    assert_eq!(read("address;amount_minor;reference\nANN;1;März\nANN;1;MÃ¤rz\n").unwrap().transfers.len(), 2);
 }
 
 #[test]
-fn whole_numbers_beside_a_currency_need_a_heading_that_says_their_unit() {
+fn a_heading_must_say_the_unit_of_its_amounts() {
     let with = |heading| read(&format!("Address,{heading},Currency,Reference\nANN,3250,EUR,wage\n"));
-    for heading in ["Amount", "amount"] {
-        assert!(with(heading).unwrap_err().contains("could be 3250 EUR or, in minor units, 32.50 EUR"));
-    }
-    for (column, cell) in [("Unit", "EUR"), ("", "€"), ("Currency", "")] {
-        let found = read(&format!("Address,Amount,{column},Reference\nANN,3255,{cell},wage\n"));
-        assert!(found.unwrap_err().contains("could be 3255 EUR"), "{column}");
+    for file in [
+        "Address,Amount,Currency,Reference\nANN,3250,EUR,wage\n",
+        "Address,Amount,Unit,Reference\nANN,3250,€,wage\n",
+        "All amounts in EUR;;\n;;\nAddress;Amount;Reference\nANN;3 250;wage\n",
+        "address,amount,reference\nANN,3250,wage\n",
+    ] {
+        let choice = "`amount_eur` if 1250 means 1250 EUR, or `amount_minor` if it means 12.50 EUR";
+        assert!(read(file).unwrap_err().contains(choice), "{file}");
     }
     assert_eq!(["Amount (EUR)", "amount_minor"].map(|it| bills(&with(it).unwrap())[0].1), [325_000, 3250]);
 }
@@ -577,7 +678,7 @@ fn a_file_with_no_last_line_end_needs_a_total_only_if_its_amount_may_be_cut() {
         assert!(with(file, Some(325_051)).unwrap_err().contains("add up to 325050 (3250.50 EUR)"), "{file}");
     }
     for (column, amount, minor) in
-        [("amount_eur", "3250.5", 325_050), ("amount_eur", "1.25", 125), ("amount", "32", 32)]
+        [("amount_eur", "3250.5", 325_050), ("amount_eur", "1.25", 125), ("amount_minor", "32", 32)]
     {
         let file = format!("address,reference,{column}\nANN,wage,{amount}");
         assert!(with(&file, None).unwrap_err().contains("--total"), "{file}");

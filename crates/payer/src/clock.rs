@@ -1,5 +1,7 @@
 //! The time by which payments are dated. A wrong one can cost a payment its life, but no money.
 
+use std::time::Duration;
+
 use tallyline_protocol::{MAX_ISSUED_AHEAD, Timestamp};
 
 /// A reading of the machine's two clocks.
@@ -9,6 +11,14 @@ pub struct Now {
     pub wall: Timestamp,
     /// A clock that starts anywhere and never goes back. Timers run on it.
     pub steady: Timestamp,
+}
+
+impl Now {
+    /// How much time may have passed. The steady clock stands still while the machine sleeps, and the time of day may be set
+    /// back, so a deadline goes by whichever has run further.
+    pub(crate) fn at_most_since(self, then: Self) -> Duration {
+        self.steady.since(then.steady).max(self.wall.since(then.wall))
+    }
 }
 
 impl From<Timestamp> for Now {

@@ -143,6 +143,10 @@ pub enum Wait {
 pub enum Declined {
     #[error("only {spendable} can be spent; retry once the account has more")]
     Insufficient { spendable: Amount },
+    #[error(
+        "the bank is catching up, and may lack some of the account's money; at least {spendable} can be spent"
+    )]
+    BankBehind { spendable: Amount },
     #[error("{0}; retrying cannot help")]
     Invalid(Invalid),
     #[error("a payment to oneself is a cancel, and moves no money")]
@@ -251,6 +255,7 @@ impl Declined {
     pub fn retry(&self) -> Retry {
         match self {
             Self::Insufficient { .. }
+            | Self::BankBehind { .. }
             | Self::Waiting(_)
             | Self::TooLate
             | Self::NoAllowance

@@ -33,6 +33,24 @@ impl<T, E> Verdict<T, E> {
     pub fn absent(&self) -> Option<&Absent> {
         if let Self::Absent(absent) = self { Some(absent) } else { None }
     }
+
+    /// The majority's word, if each of them was also [fresh](Coverage::is_fresh).
+    pub fn basis(&self) -> Option<Basis> {
+        self.absent().filter(|it| it.0.is_fresh).map(|_| Basis(()))
+    }
+}
+
+/// Shows that a majority of the archives have given all that was final when they were asked. Nothing else lets a wallet say that
+/// a bill is unpaid, that an earlier payment has not gone back, or that a list is whole. Only a [`Verdict`] gives one, where there
+/// are archives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Basis(());
+
+impl Basis {
+    /// Where no archive is `listed`, nobody could know more than the wallet does.
+    pub fn without_archives<A>(listed: &[A]) -> Option<Self> {
+        listed.is_empty().then_some(Self(()))
+    }
 }
 
 /// The word of a majority of the listed archives that there is nothing more. Only a [`Poll`] makes one.

@@ -54,6 +54,9 @@ pub enum FileError {
 }
 
 impl ProofFile {
+    /// What every such file begins with.
+    pub const MAGIC: [u8; 4] = MAGIC;
+
     /// The file's bytes.
     pub fn encode(&self, network: &Network) -> bytes::Bytes {
         encoding::encode(&(MAGIC, network.id(), self))

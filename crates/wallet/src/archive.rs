@@ -88,7 +88,14 @@ impl Archive<'_> {
 
     /// A search, or a list of an account's payments.
     pub fn pages(&self, path: String) -> Pages<'_> {
-        Pages { archive: self, path, cursor: None, has_ended: false, coverage: Coverage::ALL }
+        Pages {
+            archive: self,
+            path,
+            cursor: None,
+            is_fresh_at_the_top: false,
+            has_ended: false,
+            coverage: Coverage::ALL,
+        }
     }
 
     /// Waits out an archive that asks for a slower pace.
@@ -116,20 +123,29 @@ pub(crate) struct Pages<'a> {
     archive: &'a Archive<'a>,
     path: String,
     cursor: Option<String>,
+    is_fresh_at_the_top: bool,
     pub has_ended: bool,
     /// What all the pages so far cover.
     pub coverage: Coverage,
 }
 
 impl Pages<'_> {
+    /// For a list that grows only at its top. Its first page is asked for fresh, and answers for the freshness of the rest.
+    pub fn fresh_at_the_top(self) -> Self {
+        Self { is_fresh_at_the_top: true, ..self }
+    }
+
     /// The next page, with nothing verified, or none after the last. A page may be empty without being the last.
     pub async fn next(&mut self) -> Result<Option<Vec<(Payment, PaymentStatus)>>, CallError> {
         if self.has_ended {
             return Ok(None);
         }
         let url = format!("{}/v1/{}", self.archive.url, self.path);
-        let page: History =
-            self.archive.call(|http| http.get(&url).query(&[("cursor", &self.cursor)])).await?;
+        let fresh = (self.is_fresh_at_the_top && self.cursor.is_none()).then_some(true);
+        let request =
+            |http: &Client| http.get(&url).query(&[("cursor", &self.cursor)]).query(&[("fresh", fresh)]);
+        let mut page: History = self.archive.call(request).await?;
+        page.fresh |= self.is_fresh_at_the_top && self.cursor.is_some();
         (self.coverage, self.has_ended) = (self.coverage.and(page.coverage()), page.next.is_none());
         self.cursor = page.next;
         let decode = |it: PaymentStatus| Some((wire::decode(&it.payment.0).ok()?, it));

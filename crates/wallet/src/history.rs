@@ -14,7 +14,7 @@ use tallyline_api::archive::{Lookup, PaymentStatus, Settled, State};
 use tallyline_api::archives;
 use tallyline_api::text::Base64;
 use tallyline_payer::{Inquiry, Listed, Settlement};
-use tallyline_poll::{Answer, Coverage, Need, Poll, Verdict, Why};
+use tallyline_poll::{Answer, Basis, Coverage, Need, Poll, Verdict, Why};
 use tallyline_protocol::{
     Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Terms, Timestamp, wire,
 };
@@ -42,12 +42,21 @@ pub(crate) trait LineReader: OldLineReader {
 /// What the archives list above the points that they can prove settled.
 pub(crate) struct Lists {
     pub payments: Vec<Listed>,
-    /// Whether a majority came to the end, and there is no sign that those lack something of this account.
-    pub is_checked: bool,
+    /// Given if a fresh majority came to the end, and there is no sign that those lack something of this account.
+    pub basis: Option<Basis>,
     /// Whether so many say that they lack some history that the rest are no majority.
     pub may_be_lost: bool,
     /// Why none came to the end, if none did.
     pub failure: Option<Error>,
+}
+
+/// How much of a payment has gone back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Return {
+    /// Verified receipts show that all of it has.
+    Whole,
+    /// Its payee still has some.
+    NotWhole(Basis),
 }
 
 impl Inquirer {
@@ -140,13 +149,13 @@ impl Inquirer {
             false => Some(archives::ask(need, visits, stalled).await),
         };
         self.judge_old_payments(reader).await;
-        let is_checked = matches!(verdict, Some(Verdict::Absent(_)));
+        let basis = verdict.as_ref().and_then(Verdict::basis);
         let may_be_lost = matches!(&verdict, Some(Verdict::Unknown(it)) if it.why == Why::Lost);
         let failure = match verdict {
             Some(Verdict::Unknown(unknown)) if unknown.heard == 0 => Some(unheard(unknown)),
             _ => None,
         };
-        Lists { payments: payments.into_inner(), is_checked, may_be_lost, failure }
+        Lists { payments: payments.into_inner(), basis, may_be_lost, failure }
     }
 
     /// If a majority of the archives have skipped lost history: how many of the account's points its bank knows to be settled, and what
@@ -207,15 +216,13 @@ impl Inquirer {
         }
     }
 
-    /// Whether verified receipts show that its payee has paid a payment back in full. A no needs a majority of the archives.
-    /// With no archive listed there is nobody who could say otherwise, so the answer is no.
-    pub(crate) async fn is_returned(&self, original: &Terms) -> Option<bool> {
+    /// Whether its payee has paid a payment back in full, if the archives can show that either way.
+    pub(crate) async fn returned(&self, original: &Terms) -> Option<Return> {
         let listed = self.each_archive();
         let visits = listed.iter().map(|it| self.find_return(it, original));
         match archives::ask(Need::since(original.issued_at).fresh(), visits, sleep(3 * PATIENCE)).await {
-            Verdict::Found(()) => Some(true),
-            Verdict::Absent(_) => Some(false),
-            Verdict::Unknown(unknown) => (unknown.why == Why::NoArchive).then_some(false),
+            Verdict::Found(()) => Some(Return::Whole),
+            verdict => verdict.basis().or(Basis::without_archives(&listed)).map(Return::NotWhole),
         }
     }
 

@@ -1,12 +1,13 @@
 //! What an account has been paid, from the archives, for a caller that runs no till.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tallyline_api::archive::{History, State};
+use tallyline_api::archive::State;
 use tallyline_api::archives;
-use tallyline_poll::{Answer, Coverage, Need, Verdict};
+use tallyline_poll::{Answer, Basis, Coverage, Need, Verdict};
 use tallyline_protocol::{Account, MAX_ISSUED_AHEAD, PayBack, Payment, PaymentId, Terms, Timestamp};
 use tallyline_service::client::CallError;
 use tokio::sync::Notify;
@@ -18,7 +19,7 @@ use crate::{Error, Inquirer};
 
 /// How many receipts are fetched at once.
 const AT_ONCE: usize = 16;
-/// An archive's list is given up after so many pages that add nothing.
+/// An archive's list is given up after so many pages with no payment that it had not listed before.
 const MAX_IDLE_PAGES: usize = 100;
 
 /// A payment that an archive lists. Nothing about it has been verified.
@@ -32,70 +33,70 @@ pub(crate) struct Listing {
 
 impl Inquirer {
     /// The latest `most` payments to `account` from others that were issued at `since` or later, oldest first. The receipt of
-    /// each has been verified. It also says whether a majority of the archives have listed that time; otherwise some may be missing.
+    /// each has been verified. Without a [`Basis`], some may be missing.
     pub async fn incoming(
         &self,
         account: Account,
         since: Timestamp,
         most: usize,
-    ) -> Result<(Vec<(PaymentId, Terms)>, bool), Error> {
-        let (listed, is_whole) = self.listed_incoming(account, since, most, false).await;
+    ) -> Result<(Vec<(PaymentId, Terms)>, Option<Basis>), Error> {
+        let (listed, basis) = self.listed_incoming(account, since, most).await;
         let verify = async |Listing { id, .. }| {
             Ok::<_, Error>(self.receipt(id).await?.map(|paid| (id, paid.receipt.payment().terms)))
         };
         let verified = stream::iter(listed.into_iter().rev()).map(verify).buffered(AT_ONCE);
         let mut found: Vec<_> = verified.try_filter_map(async |it| Ok(it)).take(most).try_collect().await?;
         found.reverse();
-        Ok((found, is_whole))
+        Ok((found, basis))
     }
 
-    /// The same as the archives list them. If it `wants_fresh` lists, only those archives count which have first shown that they are
-    /// level with the validators. Such a list can lack only a payment whose votes were still coming in.
+    /// The same as the archives list them.
     pub(crate) async fn listed_incoming(
         &self,
         account: Account,
         since: Timestamp,
         most: usize,
-        wants_fresh: bool,
-    ) -> (BTreeSet<Listing>, bool) {
-        let (listed, found, finished) = (self.each_archive(), Mutex::new(BTreeSet::new()), Notify::new());
+    ) -> (BTreeSet<Listing>, Option<Basis>) {
+        let (listed, found) = (self.each_archive(), Mutex::new(BTreeSet::new()));
+        // A liar's list may never end. So once one has, the others are waited for only while they get on with one of about its length.
+        let (advanced, longest) = (Notify::new(), AtomicUsize::new(0));
         let visit = async |archive: &Archive<'_>| {
-            let is_fresh = wants_fresh && Self::is_level(archive, account).await?;
-            let (list, coverage) = self.list_incoming(archive, account, since, most).await?;
+            let mut pages = 0;
+            let turn_page = || {
+                pages += 1;
+                if pages <= 2 * longest.load(Ordering::Relaxed) {
+                    advanced.notify_one();
+                }
+            };
+            let (list, coverage) = self.list_incoming(archive, account, since, most, turn_page).await?;
             found.lock().extend(list);
-            finished.notify_one();
-            Ok(Answer::Nothing(Coverage { is_fresh, ..coverage }))
+            longest.fetch_max(pages, Ordering::Relaxed);
+            advanced.notify_one();
+            Ok(Answer::Nothing(coverage))
         };
-        // A liar's list may never end, so the others have only so long once one has.
         let stalled = async {
-            finished.notified().await;
-            while timeout(PATIENCE, finished.notified()).await.is_ok() {}
+            advanced.notified().await;
+            while timeout(PATIENCE, advanced.notified()).await.is_ok() {}
         };
-        let need = if wants_fresh { Need::since(since).fresh() } else { Need::since(since) };
-        let verdict: Verdict<(), CallError> = archives::ask(need, listed.iter().map(&visit), stalled).await;
-        (found.into_inner(), verdict.absent().is_some())
+        let verdict: Verdict<(), CallError> =
+            archives::ask(Need::since(since).fresh(), listed.iter().map(&visit), stalled).await;
+        (found.into_inner(), verdict.basis())
     }
 
-    /// An archive checks that it is level with the validators only for a list of outgoing payments, so this asks for an empty one.
-    async fn is_level(archive: &Archive<'_>, account: Account) -> Result<bool, CallError> {
-        let path =
-            format!("accounts/{account}/payments?direction=outgoing&above={}&limit=1&fresh=true", u64::MAX);
-        archive.get::<History>(&path).await.map(|it| it.fresh)
-    }
-
-    /// An archive lists the payment that it saw last first.
+    /// An archive lists the payment that it saw last first. Some that it lists were issued before `since`, however many that are.
     async fn list_incoming(
         &self,
         archive: &Archive<'_>,
         account: Account,
         since: Timestamp,
         most: usize,
+        mut turn_page: impl FnMut(),
     ) -> Result<(BTreeSet<Listing>, Coverage), CallError> {
-        let mut pages =
-            archive.pages(format!("accounts/{account}/payments?direction=incoming&limit={}", most.min(PAGE)));
-        let (mut found, mut idle) = (BTreeSet::new(), 0);
+        let path = format!("accounts/{account}/payments?direction=incoming&limit={}", most.min(PAGE));
+        let mut pages = archive.pages(path).fresh_at_the_top();
+        let (mut found, mut last_of_each, mut idle) = (BTreeSet::new(), BTreeSet::new(), 0);
         while let Some(page) = pages.next().await? {
-            let before = found.len();
+            turn_page();
             for (Payment { terms, .. }, _) in page.iter().filter(|(_, it)| it.state == State::Confirmed) {
                 if terms.payee == account && !terms.is_self_payment() && terms.issued_at >= since {
                     let pays_back = PayBack::from_reference(&terms.reference).map(|it| it.original);
@@ -110,7 +111,8 @@ impl Inquirer {
             if latest.is_some_and(|it| it + MAX_ISSUED_AHEAD < since) || found.len() >= most {
                 break;
             }
-            idle += usize::from(found.len() == before);
+            let last = page.last().map(|(it, _)| it).filter(|it| it.terms.payee == account);
+            idle += usize::from(!last.is_some_and(|it| last_of_each.insert(it.id(self.network()))));
             if idle >= MAX_IDLE_PAGES && !pages.has_ended {
                 return Err(lie("its list does not end"));
             }

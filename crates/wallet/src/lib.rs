@@ -39,11 +39,12 @@ pub use tallyline_payer::{
     Balance, Bill, BillState, Declined, Fate, Knowledge, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState,
     Refund, Wait,
 };
+pub use tallyline_poll::Basis;
 pub use till::{
     Disposition, Findings, Holdup, Inbox, Learned, OldEnd, Opener, Order, Reach, RequestState, Requests,
     Returned, Standing, Taking, Takings, Terminal, Till, VoteTimes, is_news, sale,
 };
-pub use wallet::{Pending, Wallet, WalletOptions};
+pub use wallet::{Foreseen, Pending, Wallet, WalletOptions};
 pub(crate) use watch::Listed;
 pub use watch::{Cursors, Heard, Watch, Watcher};
 

@@ -51,7 +51,7 @@ async function commandLine(): Promise<string> {
     "equal.csv": people.map((_, at) => `${account},1,${reference(rows + at)}`),
   };
   for (const [name, lines] of Object.entries(files)) {
-    writeFileSync(`${dir}/${name}`, `address,amount,reference\n${lines.join("\n")}\n`);
+    writeFileSync(`${dir}/${name}`, `address,amount_minor,reference\n${lines.join("\n")}\n`);
     await run(`pay ${alice} --batch ${name} --report paid.xml`);
   }
   const { uri } = await run(`request ${bob} --amount 5 --reference tea`);

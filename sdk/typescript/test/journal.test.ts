@@ -260,6 +260,21 @@ test("a journal survives a torn last line and a dead process's lock", async (t) 
   await journal.close();
 });
 
+test("a journal survives a torn write of several lines, whichever of its bytes the disk kept", async (t) => {
+  const path = newPath(t);
+  await visit(path, ENTRIES.slice(0, 1));
+  const [notes, saved] = [`${path}.length`, statSync(path).size];
+  await visit(path, ENTRIES.slice(1));
+  const whole = readFileSync(path);
+  for (let lost = saved; lost < whole.length; lost += 7) {
+    writeFileSync(path, Buffer.from(whole).fill(0, lost, Math.min(lost + 7, whole.length)));
+    renameSync(join(notes, readdirSync(notes).join()), join(notes, String(saved)));
+    const kept = ENTRIES.slice(0, lost > whole.indexOf("\n", saved) ? 2 : 1);
+    deepEqual(await visit(path, [{ sale: 3 }]), kept);
+    deepEqual(await visit(path), [...kept, { sale: 3 }]);
+  }
+});
+
 test("the lines of format 1 stay as they are, and are read apart from those that follow", async (t) => {
   for (const first of [{ owner: "a wallet" }, { format: 1, owner: "a wallet" }]) {
     const path = newPath(t);

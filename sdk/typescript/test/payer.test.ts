@@ -322,6 +322,43 @@ test("a deadline does not move when its bill is signed again, and nothing is sig
   throws(() => wallet.sign(task, at(7001)), { code: "expired" });
 });
 
+test("a deadline holds through sleep, and through a clock that is set back", () => {
+  for (const later of [
+    { ...at(45_000), steadyMs: 500 },
+    { ...at(500), steadyMs: 45_000 },
+  ]) {
+    for (const stage of ["unsigned", "signed", "signed by the network's time"]) {
+      const wallet = new Subject();
+      if (stage.endsWith("time")) wallet.payer.handleTime(at(0), at(-HOUR_MS).time);
+      const task = wallet.bill({ withinMs: 20_000 }, wallet.payer.corrected(at(0)));
+      if (stage !== "unsigned") wallet.kill(wallet.sign(task));
+      wallet.list();
+      throws(() => wallet.sign(task, later), { code: "expired" }, stage);
+    }
+  }
+});
+
+test("money is said to be lacking only by a bank that lacks no credit", () => {
+  const wallet = new Subject();
+  const task = wallet.bill({ amount: 1001n });
+  wallet.payer.handleBank(ALLOWANCE, 0n, [task]);
+  wallet.payer.horizon = at(0).time;
+  throws(() => wallet.sign(task), { wait: { for: "bank" } });
+  throws(() => wallet.sign(task, at(6000)), { code: "catching_up", members: { atLeast: 1000n } });
+  wallet.payer.horizon = undefined;
+  throws(() => wallet.sign(task, at(6000)), { code: "insufficient" });
+});
+
+test("a bill that finds a prepared payment asks whether that has gone back", () => {
+  const wallet = new Subject();
+  const preparing = wallet.bill({ reference: "rent" }, at(0), true);
+  const id = wallet.sign(preparing);
+  deepEqual(
+    [preparing.repeats(id), new Subject(wallet.journal).bill({ reference: "rent" }).repeats(id)],
+    [false, true],
+  );
+});
+
 test("a bill needs 5 s when it is asked for, and may spend all but one of them on catching up", () => {
   const wallet = new Subject();
   throws(() => wallet.pay({ expiresAt: at(4999).time }), { code: "expired" });

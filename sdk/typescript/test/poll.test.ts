@@ -90,7 +90,7 @@ test("half of the archives show neither that a bill is unpaid nor that nothing w
     const driver = new Driver({ network, key, journal: inMemory(), archives, gateways: archives }, account);
     t.after(() => driver.stop(undefined));
     const isAll = await fetchPayBacks(network, archives, original, new Map(), 60_000);
-    deepEqual([await driver.look(), isAll], [isSure, isSure]);
+    deepEqual([(await driver.look()) !== undefined, isAll], [isSure, isSure]);
   }
 });
 

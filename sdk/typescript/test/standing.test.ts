@@ -322,7 +322,7 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     await eventually("it has an answer", () => driver.glance(0));
     isUp = false;
     await sleep(3100);
-    equal(await driver.glance(0), false);
+    equal(await driver.glance(0), undefined);
   });
 
   test("is not taken to be one whose program exited on its receipt", async () => {

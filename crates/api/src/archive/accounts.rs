@@ -86,7 +86,7 @@ pub struct History {
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
     /// Whether the validators have shown, since the question came, that this page lacks no payment above the horizon that had a receipt
-    /// by then. It is false unless that was asked for, and always for incoming payments.
+    /// by then. It is false unless that was asked for.
     #[serde(default)]
     pub fresh: bool,
     /// If present, a payer's list may lack payments that are not confirmed and were issued up to then. Only a validator or an

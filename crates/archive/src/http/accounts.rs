@@ -1,6 +1,6 @@
 //! One account: its history, and the live stream of what it is paid.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -11,9 +11,10 @@ use tallyline_api::archive::{CursorQuery, Direction, History, HistoryQuery, Inco
 use tallyline_protocol::Account;
 use tallyline_service::Problem;
 
-use super::{Answer, check_cursor, page_size, parse, parse_cursor};
+use super::{Answer, Wait, check_cursor, page_size, parse, parse_cursor};
 use crate::cursor::Cursor;
-use crate::frontend::{Frontend, Pool};
+use crate::frontend::{FRESH_WAIT, Frontend, Pool};
+use crate::query::QueryContext;
 use crate::store::Subscription;
 
 /// A page of an account's payments.
@@ -31,13 +32,38 @@ pub(super) async fn history(
     if is_incoming {
         check_cursor(&frontend, from)?;
     }
-    // An incoming payment is not listed until it has all its votes here, so having seen it is not enough.
-    let fresh = query.fresh == Some(true) && !is_incoming && frontend.become_fresh().await;
+    let fresh = query.fresh == Some(true)
+        && if is_incoming {
+            lists_all_that_came(&frontend, account).await
+        } else {
+            frontend.become_fresh().await
+        };
     let page = frontend.query(Pool::Proofs, |context| match query.direction.unwrap_or_default() {
         Direction::Outgoing => context.outgoing(&account, query.above, from, limit),
         Direction::Incoming => context.incoming(&account, from, limit),
     });
     super::whole_or_held(page.await?.map(|page| History { fresh, ..page }))
+}
+
+/// Whether a read that begins after this returns lists every payment to the account that had a receipt before it was called.
+/// One is listed only once it has all its votes here, so having seen it is not enough.
+async fn lists_all_that_came(frontend: &Frontend, account: Account) -> bool {
+    let wait = Wait::up_to(FRESH_WAIT);
+    let Some(unheld) = frontend.roll_call.catch_up_with_a_quorum(&frontend.store, FRESH_WAIT).await else {
+        return false;
+    };
+    let undecided = async || {
+        let found =
+            frontend.read(Pool::Proofs, |store| QueryContext::new(store).undecided(account.bank, unheld));
+        let own = found.await.ok()?.held()?.into_iter().filter(|it| it.account == account);
+        Some(BTreeSet::from_iter(own.map(|it| it.id)))
+    };
+    // Only what is undecided now can have had a receipt before the question came.
+    let Some(mut awaited) = undecided().await else { return false };
+    while !awaited.is_empty() && wait.pause().await {
+        undecided().await.inspect(|still| awaited.retain(|id| still.contains(id)));
+    }
+    awaited.is_empty()
 }
 
 /// Every confirmed payment to an account with its receipt, as server-sent `payment` events: first those that

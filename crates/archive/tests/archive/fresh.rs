@@ -41,6 +41,27 @@ async fn no_fresh_list_lacks_a_payment_that_had_a_receipt() {
     assert_eq!(fresh(&outgoing).await, None);
 }
 
+/// Validator 0 is out of reach, and may have cast the fifth vote.
+#[tokio::test]
+async fn no_incoming_list_is_fresh_while_a_payment_that_it_lacks_may_be_final() {
+    let rig = Rig::new().await;
+    let _archive = rig.start(0).await;
+    let fresh = async |wallet| {
+        let path = format!("/v1/accounts/{}/payments?direction=incoming&fresh=true", rig.account(wallet));
+        rig.get::<History>(&path).await.ok().filter(|page| page.fresh).map(|page| page.payments.len())
+    };
+    let count = async |wallet| eventually("the list is fresh", async || fresh(wallet).await).await;
+    assert_eq!(count(1).await, 0);
+    rig.committee.logs[0].go_away();
+    let payment = rig.payment(0, 1, 0, 1);
+    rig.stamp(&[payment], 2..6, &[]);
+    assert_eq!((count(3).await, fresh(1).await), (0, None));
+    rig.stamp(&[payment], [1], &[]);
+    assert_eq!(count(1).await, 1);
+    rig.committee.logs[1].go_away();
+    assert_eq!(fresh(1).await, None);
+}
+
 async fn fresh_feed(rig: &Rig, bank: BankIndex) -> Option<FeedPage> {
     rig.get::<FeedPage>(&format!("/v1/banks/{bank}/feed?fresh=true&wait_ms=0"))
         .await

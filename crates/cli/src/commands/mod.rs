@@ -23,6 +23,7 @@ mod wallet;
 mod webhook;
 
 use anyhow::Result;
+pub use batch::withdraw_named_report;
 use clap::Subcommand;
 
 use crate::runtime::block_on;

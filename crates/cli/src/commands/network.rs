@@ -56,9 +56,9 @@ pub struct Assemble {
     /// The currency's ISO 4217 code, such as EUR. The default is the code for tests
     #[arg(long, default_value_t = Currency::default().code)]
     currency: String,
-    /// How many digits of an amount come after the decimal point
-    #[arg(long, default_value_t = Currency::default().decimals)]
-    decimals: u8,
+    /// How many digits of an amount come after the decimal point [default: as in ISO 4217]
+    #[arg(long)]
+    decimals: Option<u8>,
     #[command(flatten)]
     times: TimeArgs,
     /// What each bank's customers may pay to other banks in an hour, in minor units, or `none`. It bounds what a bad bank can come to owe
@@ -199,14 +199,22 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
+/// The decimals are those of ISO 4217 unless they are given. Its code for tests has none there.
+fn currency(code: &str, decimals: Option<u8>) -> Result<Currency> {
+    let for_tests = Some(Currency::default()).filter(|it| it.code == code).map(|it| it.decimals);
+    let listed = iso_currency::Currency::from_code(code).and_then(|it| it.exponent()?.try_into().ok());
+    let unlisted =
+        || Usage(format!("ISO 4217 gives no decimals for {code:?}; give a code such as EUR, or --decimals"));
+    Ok(Currency { code: code.to_owned(), decimals: decimals.or(listed).or(for_tests).ok_or_else(unlisted)? })
+}
+
 fn assemble(args: &Assemble) -> Result<Network> {
     let PublicPart { validators, banks, gateways, archives, delivery, auditors } = join(&args.parts)?;
     ensure!(archives.len() != 2, "{TWO_ARCHIVES} Add a third archive, or leave one out");
     let most = Quorum::most_tolerant(validators.len())?;
     let (byzantine, omission) =
         args.byzantine.zip(args.omission).unwrap_or((most.byzantine(), most.omission()));
-    let (name, currency) =
-        (args.name.clone(), Currency { code: args.currency.clone(), decimals: args.decimals });
+    let (name, currency) = (args.name.clone(), currency(&args.currency, args.decimals)?);
     Ok(Network::new(NetworkFile {
         name,
         byzantine,
@@ -311,4 +319,24 @@ pub fn show(path: &Path, json: bool) -> Result<()> {
         println!("  auditor        {}  {}", auditor.link_key, auditor.name.escape_debug());
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_currency_has_the_decimals_of_iso_4217_unless_told() {
+        let decimals = |code, given| currency(code, given).ok().map(|it| it.decimals);
+        for (code, listed) in [
+            ("EUR", Some(2)),
+            ("JPY", Some(0)),
+            ("KWD", Some(3)),
+            ("XTS", Some(2)),
+            ("XAU", None),
+            ("ERU", None),
+        ] {
+            assert_eq!([decimals(code, None), decimals(code, Some(4))], [listed, Some(4)], "{code}");
+        }
+    }
 }

@@ -46,7 +46,7 @@ pub struct Args {
     /// The payment's deadline, from 5 to 3600. If it misses that, --receipt gets its proof of death [default: an hour]
     #[arg(long, value_name = "S", value_parser = clap::value_parser!(u64).range(LEAST_LIFETIME.as_secs()..=MAX_LIFETIME.as_secs()))]
     within_s: Option<u64>,
-    /// A CSV file (address,amount,reference) or a pain.001, of at most a million payments and 512 MiB. All of it is checked,
+    /// A CSV file (address,amount_minor,reference; or amount_eur, in decimals) or a pain.001, of at most a million payments and 512 MiB. All of it is checked,
     /// and then each payment is made once
     #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount", "reference", "request", "receipt"])]
     batch: Option<PathBuf>,
@@ -59,8 +59,8 @@ pub struct Args {
     /// Refuse the batch unless its amounts add up to this, in minor units
     #[arg(long, value_name = "N", requires = "batch", value_parser = crate::typed::amount)]
     total: Option<u64>,
-    /// A batch is refused if a new row has the payee and amount of a recent payment whose reference the file lacks. Count only
-    /// payments from this day or time on as recent, such as 2027-01-31T16:00:00+01:00 [default: five days ago]
+    /// When the batch was first prepared, such as 2027-01-31T16:00:00+01:00. A batch is refused if a row may repeat a payment
+    /// under another name, and with this only payments from then on count [default: those of the last five days]
     #[arg(long, value_name = "TIME", requires = "batch", value_parser = |text: &str| dates::span(text).map(|it| it.start))]
     new_since: Option<Timestamp>,
     #[command(flatten)]

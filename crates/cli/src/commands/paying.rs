@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
 use tallyline_protocol::{DeathProof, Network, PayBack, ProofFile, Reference};
-use tallyline_service::write_atomic;
 use tallyline_wallet::{Declined, Error, Fate, Pending, Wait, Wallet, WalletOptions};
 pub use tallyline_wallet::{HAND_OVER, time_to_linger};
 
+use crate::result_file::ResultFile;
 use crate::wallets::{RouteArgs, WalletLocation};
 
 /// Whoever has waited this long may soon press Ctrl-C, and pay again.
@@ -35,6 +35,7 @@ pub struct Paying {
 impl Paying {
     /// Opens the wallet without sending anything, so that a payment which this command repeats is still open when it is looked for.
     pub async fn open(&self, network: &Arc<Network>) -> Result<Wallet> {
+        self.receipt.as_deref().map(ResultFile::claim).transpose()?;
         let options = WalletOptions { resume: false, ..self.sending.options(network) };
         self.location.open(network, options).await
     }
@@ -93,7 +94,7 @@ impl Paying {
             println!("  id     {id}\n  votes  {votes} of {validators}, verified");
         }
         if let Some(path) = &self.receipt {
-            write_atomic(path, Fate::Paid(paid).proof().encode(network)).with_context(|| {
+            ResultFile::write_to(path, &Fate::Paid(paid).proof().encode(network)).with_context(|| {
                 format!(
                     "the payment is final, but {} was not written; use `tallyline wallet proof`",
                     path.display()
@@ -113,8 +114,9 @@ impl Paying {
         if self.json {
             println!("{}", json!({"error": "dead", "id": id, "state": "dead"}));
         }
-        let write =
-            |path: &&PathBuf| write_atomic(path, ProofFile::Death(proof.clone()).encode(network)).is_ok();
+        let write = |path: &&PathBuf| {
+            ResultFile::write_to(path, &ProofFile::Death(proof.clone()).encode(network)).is_ok()
+        };
         let place = match self.receipt.as_ref().filter(|_| has_deadline).filter(write) {
             Some(path) => format!("The proof of its death is in {}", path.display()),
             None => "`tallyline wallet proof` writes the proof of its death".to_owned(),
@@ -132,7 +134,9 @@ impl Paying {
             Error::Unknown { rival, .. } if self.json => {
                 println!("{}", json!({"error": "unknown", "id": rival}))
             }
-            Error::Declined(Declined::Waiting(_) | Declined::TooLate | Declined::NoList)
+            Error::Declined(
+                Declined::Waiting(_) | Declined::TooLate | Declined::NoList | Declined::BankBehind { .. },
+            )
             | Error::Archive(_)
                 if self.json =>
             {
@@ -171,6 +175,10 @@ pub fn explain(network: &Network, error: Error) -> anyhow::Error {
         Error::Declined(Declined::Insufficient { spendable }) => {
             anyhow!("only {} can be spent; retry once the account has more", money(spendable))
         }
+        Error::Declined(Declined::BankBehind { spendable }) => anyhow!(
+            "the bank is catching up, and may lack some of the account's money; at least {} can be spent. Retry later",
+            money(spendable)
+        ),
         Error::DailyLimit { spendable, daily_limit } => anyhow!(
             "only {} more can be spent today; the account's daily limit is {}",
             money(spendable),

@@ -4,9 +4,11 @@ use std::process::Command;
 use std::time::Duration;
 
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
+use tallyline_paperwork::dates;
+use tallyline_protocol::sample::Sample;
 use tallyline_service::{Clock, SystemClock};
 
-use crate::program::Background;
+use crate::program::{Background, eventually};
 use crate::rig::Rig;
 
 const START: u64 = OPENING_DEPOSIT.0;
@@ -123,4 +125,75 @@ fn a_backup_that_catches_up_while_it_pays_checks_its_rows_again() {
     rig.write_wages(0, "BOB,10,a new row\n");
     rig.run(&line).expect(0);
     rig.assert_spendable("bob", START + 111);
+}
+
+#[test]
+fn an_unchanged_file_pays_nothing_more_once_the_directory_has_changed() {
+    let rig = Rig::whole();
+    rig.add_device("laptop");
+    let write = |name, text: &str| std::fs::write(rig.devnet.dir().join(name), text).unwrap();
+    let (bob, line) = (rig.devnet.customers().unwrap()[1].account, format!("{PAY} --directory ibans.csv"));
+    write("wages.csv", "iban,amount_minor,reference\nDE02,7,wage\n");
+    write("ibans.csv", &format!("iban,address\nDE02,{bob}\n"));
+    rig.run(&line).expect(0);
+    write("ibans.csv", &format!("iban,address\nDE02,{}\n", Sample::new(1, 6).account(1)));
+    for from in ["alice", "laptop"] {
+        let refusal = rig.run(&line.replace("alice", from)).expect(2).stderr;
+        assert!(refusal.contains(&format!("went to {bob}")), "{refusal}");
+    }
+    rig.assert_spendable("alice", START - 7);
+}
+
+#[test]
+fn a_new_file_with_an_old_reference_is_not_reported_as_paid() {
+    let rig = Rig::whole();
+    rig.add_device("laptop");
+    let bob = rig.devnet.customers().unwrap()[1].account;
+    let export = |message: &str| {
+        let made_at = dates::exact(SystemClock.now());
+        let file = format!(
+            "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pain.001.001.09'><CstmrCdtTrfInitn>
+             <GrpHdr><MsgId>{message}</MsgId><CreDtTm>{made_at}</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr>
+             <PmtInf><PmtInfId>P</PmtInfId><PmtMtd>TRF</PmtMtd><ReqdExctnDt><Dt>1999-01-01</Dt></ReqdExctnDt>
+             <DbtrAcct><Id><IBAN>DE99</IBAN></Id></DbtrAcct><CdtTrfTxInf><PmtId><EndToEndId>staff 17</EndToEndId></PmtId>
+             <Amt><InstdAmt Ccy='EUR'>0.07</InstdAmt></Amt><CdtrAcct><Id><Othr><Id>{bob}</Id></Othr></Id></CdtrAcct>
+             </CdtTrfTxInf></PmtInf></CstmrCdtTrfInitn></Document>"
+        );
+        std::fs::write(rig.devnet.dir().join("wages.csv"), file).unwrap();
+    };
+    export("January");
+    for paid_before in [0, 1] {
+        assert_eq!(rig.run(PAY).json()["paid_before"], paid_before);
+    }
+    export("February");
+    for from in ["alice", "laptop"] {
+        let line = PAY.replace("alice", from);
+        let refusal = rig.run(&line).expect(2).stderr;
+        assert!(refusal.contains("from before this file was made"), "{refusal}");
+        assert_eq!(rig.run(&format!("{line} {}", way_on(&refusal))).json()["paid_before"], 1);
+    }
+    rig.assert_spendable("alice", START - 7);
+}
+
+#[test]
+fn a_row_that_the_guard_stops_half_way_is_not_called_unpaid() {
+    let mut rig = Rig::whole();
+    rig.add_device("laptop");
+    rig.run("pay --dir . --from laptop --to bob --amount 1").expect(0);
+    rig.pay("--amount 2 --reference Lohn").expect(0);
+
+    let archives = (0..rig.devnet.network().file().archives.len()).map(|it| Role::Archive.node(it));
+    archives.clone().for_each(|archive| rig.processes.pause(archive).unwrap());
+    rig.write_wages(20, "");
+    let folder = rig.devnet.wallet("laptop").join("log");
+    let logs = || std::fs::read_dir(&folder).unwrap();
+    let log_bytes = || logs().filter_map(|it| Some(it.ok()?.metadata().ok()?.len())).sum::<u64>();
+    let (before, line) = (log_bytes(), format!("{} --timeout-s 100", PAY.replace("alice", "laptop")));
+    let mut paying = Background::start(rig.devnet.dir(), &line);
+    eventually("it has signed the rows", || (log_bytes() > before + 4000).then_some(()));
+    archives.for_each(|archive| rig.processes.resume(archive).unwrap());
+    assert_eq!(paying.wait(), Some(1));
+    let report = std::fs::read_to_string(rig.devnet.dir().join("paid.csv")).unwrap();
+    assert_eq!(report.matches(",pending,").count(), 20, "{report}");
+    rig.assert_spendable("bob", START + 3);
 }

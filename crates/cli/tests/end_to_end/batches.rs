@@ -15,7 +15,7 @@ impl Rig {
     pub fn write_wages(&self, count: u64, more: &str) {
         let customers = self.devnet.customers().unwrap();
         let rows: String = (0..count).map(|number| format!("BOB,2,wage-{number}\n")).collect();
-        let file = format!("address,amount,reference\n{rows}{more}");
+        let file = format!("address,amount_minor,reference\n{rows}{more}");
         let file = file
             .replace("ALICE", &customers[0].account.to_string())
             .replace("BOB", &customers[1].account.to_string());
@@ -252,6 +252,12 @@ fn a_run_that_is_killed_or_refused_leaves_no_earlier_report() {
             assert!(!folder.join(name).exists(), "{name} is left after {wrong_row}");
         }
     }
+    rig.write_wages(3, "");
+    for wrong in ["--total 12.50", "--totl 6", "--new-since never"] {
+        rig.run(PAY).expect(0);
+        rig.run(&PAY.replace("--json", wrong)).expect(2);
+        assert!(!folder.join("paid.csv").exists(), "the report is left after {wrong}");
+    }
     rig.run("pay --dir . --from alice --batch paid.csv --report wages.csv").expect(2);
     assert!(folder.join("wages.csv").exists(), "only a report is removed");
 
@@ -266,4 +272,17 @@ fn a_run_that_is_killed_or_refused_leaves_no_earlier_report() {
     rig.kill(Role::Validator, 0..2);
     let _killed = Background::start(&folder, &format!("{PAY} --timeout-s 1000"));
     eventually("the report is gone", || (!folder.join("paid.csv").exists()).then_some(()));
+}
+
+#[test]
+fn a_begun_batch_has_its_report_while_a_bank_is_suspended() {
+    let rig = Rig::whole();
+    rig.write_wages(2, "");
+    rig.run(PAY).expect(0);
+    crate::amending::enact(&rig, "--suspend 0").expect(0);
+    rig.run("amendment fetch --network network.toml").expect(0);
+    rig.write_wages(3, "");
+    let refusal = rig.run(PAY).expect(1).stderr;
+    assert!(refusal.contains("row 4: ") && refusal.contains("suspended"), "{refusal}");
+    assert_eq!(["confirmed", "pending"].map(|state| rig.reported(state)), [2, 1]);
 }

@@ -234,3 +234,34 @@ fn a_receipt_or_a_report_goes_through_a_link_or_a_pipe() {
         assert!(!path("pipe").is_file() && reader.join().unwrap().starts_with(start));
     }
 }
+
+#[test]
+fn a_result_replaces_no_file_that_cannot_be_made_again() {
+    let rig = Rig::whole();
+    rig.write_wages(1, "");
+    let id = rig.pay("--amount 1").json()["id"].as_str().unwrap().to_owned();
+    let key = rig.devnet.wallet("alice").join("key.toml");
+    let before = std::fs::read(&key).unwrap();
+    for (line, code) in [
+        ("pay --dir . --from alice --to bob --amount 5 --receipt", 2),
+        ("pay --dir . --from alice --batch wages.csv --report", 2),
+        (&format!("refund --dir . --name bob --payment {id} --receipt"), 2),
+        (&format!("wallet proof --dir . --name alice {id}"), 1),
+    ] {
+        let refusal = rig.run(&format!("{line} {}", key.display())).expect(code).stderr;
+        assert!(refusal.contains("so it is not replaced"), "{refusal}");
+        assert_eq!(std::fs::read(&key).unwrap(), before, "{line}");
+    }
+    rig.assert_spendable("alice", START - 1);
+}
+
+#[test]
+fn a_bill_is_refused_for_the_daily_limit_only_if_that_stops_it() {
+    let rig = Rig::whole();
+    let alice = rig.devnet.customers().unwrap()[0].account;
+    for (limit, expected) in [(2 * START, "retry once the account has more"), (START / 2, "daily limit is")] {
+        rig.change(Method::PUT, alice, "/daily-limit", json!({"amount": limit.to_string()}));
+        let refusal = rig.pay(&format!("--amount {}", START + 1)).expect(1).stderr;
+        assert!(refusal.contains(expected), "{refusal}");
+    }
+}

@@ -206,7 +206,13 @@ impl Payer {
             BankAnswer::Closed => Declined::Closed,
             BankAnswer::Silent if is_late => Declined::NoAllowance,
             BankAnswer::Account { .. } if (is_late || is_pay_back) && !is_owed && is_checked => {
-                Declined::Insufficient { spendable: self.balance().spendable }
+                let spendable = self.balance().spendable;
+                match self.bank.horizon {
+                    None => Declined::Insufficient { spendable },
+                    // A bank that is only slow says more at the next question.
+                    Some(_) if !is_pay_back && now.steady.since(since) < 2 * PATIENCE => return,
+                    Some(_) => Declined::BankBehind { spendable },
+                }
             }
             _ => return,
         };

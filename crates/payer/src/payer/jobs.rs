@@ -26,7 +26,7 @@ pub(super) struct Job {
     /// The first question to the bank after it arrived.
     pub bank_serial: u64,
     /// When it arrived.
-    pub asked_at: Timestamp,
+    pub asked_at: Now,
     /// When it arrived, or its last payment died.
     pub since: Timestamp,
     /// The first list that was asked for after that.
@@ -35,8 +35,8 @@ pub(super) struct Job {
     pub payment: Option<PaymentId>,
     /// When it first had a payment.
     pub first_sent: Option<Timestamp>,
-    /// When [`Bill::within`] runs out. It is fixed with the first payment.
-    pub ends_at: Option<Timestamp>,
+    /// How long after its arrival [`Bill::within`] began to run. It is fixed with the first payment.
+    pub grace: Option<Duration>,
     /// The owner has cancelled its payment.
     pub is_cancelled: bool,
     /// What it waits for, if that is not just its turn.
@@ -181,12 +181,12 @@ impl Payer {
             dossiers,
             task,
             bank_serial: self.bank.question.next_serial(),
-            asked_at: now.steady,
+            asked_at: now,
             since: now.steady,
             list_serial,
             payment: None,
             first_sent: None,
-            ends_at: None,
+            grace: None,
             is_cancelled: false,
             wait: None,
             short: None,
@@ -286,7 +286,8 @@ impl Payer {
         self.jobs.queued.remove(&ticket);
         self.jobs.followers.entry(id).or_default().push(ticket);
         let job = self.jobs.get_mut(ticket);
-        (job.ends_at, job.payment) = (job.end_of_time(now.steady), Some(id));
+        job.grace = Some(job.grace_at(now));
+        job.payment = Some(id);
         let age = now.steady.since(*job.first_sent.get_or_insert(now.steady));
         self.pursue(now, id, age);
     }

@@ -100,10 +100,15 @@ impl Signer {
 }
 
 impl Job {
-    /// The steady time at which [`Bill::within`] runs out. A bill that is signed promptly has all of it from then.
-    pub fn end_of_time(&self, now: Timestamp) -> Option<Timestamp> {
+    /// A bill that is signed promptly has all of [`Bill::within`] from then.
+    pub fn grace_at(&self, now: Now) -> Duration {
+        self.grace.unwrap_or(now.at_most_since(self.asked_at).min(PROMISED))
+    }
+
+    /// What is left of [`Bill::within`].
+    fn time_left(&self, now: Now) -> Option<Duration> {
         let Task::Pay(Bill { within, .. }) = self.task else { return None };
-        self.ends_at.or(Some(now.min(self.since + PROMISED) + within?))
+        Some(within?.saturating_add(self.grace_at(now)).saturating_sub(now.at_most_since(self.asked_at)))
     }
 }
 
@@ -119,10 +124,10 @@ impl Payer {
         let earlier =
             RequestReference::parse(&bill.reference).filter(|it| last.is_some_and(|last| it.dates_fit(last)));
         let expires_at = bill.expires_at.or(request.or(earlier).map(|it| it.expires_at));
-        let (mut lifetime, waited) = (self.network.longest_deadline(), now.steady.since(job.asked_at));
+        let (mut lifetime, waited) = (self.network.longest_deadline(), now.steady.since(job.asked_at.steady));
         for (left, declined) in [
             (expires_at.map(|end| end.since(issued_at)), Declined::Expired),
-            (job.end_of_time(now.steady).map(|end| end.since(now.steady)), Declined::TooLate),
+            (job.time_left(now), Declined::TooLate),
         ] {
             lifetime = lifetime.min(left.unwrap_or(lifetime));
             if lifetime < LEAST_LIFETIME.saturating_sub(waited).max(PROMISED) {

@@ -1,5 +1,6 @@
 //! What may be said of a bill whose caller gets no receipt. Whoever hears "not paid" may pay it another way.
 
+use tallyline_poll::Basis;
 use tallyline_protocol::PaymentId;
 
 use super::Payer;
@@ -20,10 +21,10 @@ pub enum BillState {
 }
 
 impl Payer {
-    /// Where a task stands, or why the payments that it has would have it declined. `is_checked` says whether a majority of the
-    /// archives have just listed the account's payments. It starts nothing.
-    pub fn standing(&self, now: Now, task: &Task, is_checked: bool) -> Result<BillState, Declined> {
-        let is_informed = is_checked && !self.is_behind();
+    /// Where a task stands, or why the payments that it has would have it declined. Only with the `basis` of a
+    /// poll that has just listed the account's payments can a named bill be unpaid. It starts nothing.
+    pub fn standing(&self, now: Now, task: &Task, basis: Option<Basis>) -> Result<BillState, Declined> {
+        let is_informed = basis.is_some() && !self.is_behind();
         let verdict = match task {
             Task::Pay(bill) if let dossier @ Some(_) = Dossier::of(bill.payee, &bill.reference) => {
                 match self.judge(now).by_reference(bill, dossier, |id| self.returned.contains(&id)) {

@@ -230,11 +230,31 @@ fn a_repeat_with_no_reference_finishes_a_payment_that_timed_out_before_the_upgra
     let old = world.sample.old_payment(0, 1, 0, 10);
     phone.payer.handle_inherited(old, PaymentState::Pending, None);
     let repeat = Task::Pay(Bill { finishes_equal: true, ..world.bill(10, "") });
-    let standing = phone.payer.standing(world.now.into(), &repeat, false);
+    let standing = phone.payer.standing(world.now.into(), &repeat, None);
     assert_eq!(standing, Ok(tallyline_payer::BillState::Pending(old.id(&world.network))));
     let ticket = world.ask(&mut phone, repeat);
     world.advance(&mut phone);
     phone.payer.handle_inherited(old, PaymentState::Confirmed, None);
     assert_eq!(world.finish(&mut phone, ticket), Ok(Some(old.id(&world.network))));
     assert_eq!(world.paid(), []);
+}
+
+#[test]
+fn money_is_said_to_be_lacking_only_by_a_bank_that_lacks_no_credit() {
+    let spendable = Amount(100);
+    for (catches_up, credit, expected) in [
+        (false, 0, Some(Declined::BankBehind { spendable })),
+        (true, 0, Some(Declined::Insufficient { spendable })),
+        (true, 1, None),
+    ] {
+        let mut world = World::new();
+        let mut phone = world.device();
+        world.horizon = Some(world.now);
+        let ticket = world.ask(&mut phone, Task::Pay(world.bill(101, "rent")));
+        world.run(&mut phone, 4 * SECOND);
+        if catches_up {
+            (world.horizon, world.uncredited) = (None, credit);
+        }
+        assert_eq!(world.finish(&mut phone, ticket).err(), expected);
+    }
 }

@@ -195,3 +195,23 @@ fn a_waiting_payment_asks_for_the_time_ever_less_often_once_it_has_an_answer() {
     assert_eq!([questions_in(5, true), questions_in(100, true)], [1, 5]);
     assert!(questions_in(5, false) >= 3);
 }
+
+#[test]
+fn a_deadline_holds_through_sleep_and_through_a_clock_that_is_set_back() {
+    // While it sleeps only the time of day goes on. If that is set back meanwhile, only the steady clock does.
+    for (slept, ahead_s) in [(45, 0), (0, -45)] {
+        for is_signed in [true, false] {
+            let mut world = World::new();
+            let mut phone = if is_signed { world.device() } else { world.reopen(&[]) };
+            (world.gateway_is_up, world.bank_is_up) = (false, false);
+            let ticket = world.ask(&mut phone, within(&world, 20));
+            world.run(&mut phone, SECOND / 2);
+            let expected = phone.payer.following(ticket).map_or(Declined::TooLate, Declined::Dead);
+            assert_eq!(expected != Declined::TooLate, is_signed);
+            world.now = world.now + 45 * SECOND;
+            (phone.slept, phone.clock_is_ahead_s) = (slept * SECOND, ahead_s);
+            (world.gateway_is_up, world.bank_is_up) = (true, true);
+            assert_eq!((world.finish(&mut phone, ticket), world.paid()), (Err(expected), Vec::new()));
+        }
+    }
+}

@@ -338,7 +338,8 @@ fn a_bill_stands_unpaid_only_if_most_archives_show_no_payment_for_it() {
     let [mut phone, mut tablet] = [(); 2].map(|()| world.device());
     let id = world.strand(&mut phone, 10, "rent");
     let standing = |world: &World, payer: &Payer, amount, reference, is_checked| {
-        payer.standing(world.now.into(), &Task::Pay(world.bill(amount, reference)), is_checked).unwrap()
+        let basis = tallyline_poll::Basis::without_archives::<()>(&[]).filter(|_| is_checked);
+        payer.standing(world.now.into(), &Task::Pay(world.bill(amount, reference)), basis).unwrap()
     };
     let mut cancelling = phone.clone();
     world.cancel(&mut cancelling, id);

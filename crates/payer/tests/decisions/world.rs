@@ -55,6 +55,8 @@ pub struct World {
     /// The payments that it shows to have been paid back.
     pub returned: Vec<PaymentId>,
     pub bank_is_up: bool,
+    /// The bank says that it may lack credits.
+    pub horizon: Option<Timestamp>,
     /// It has lost its releases, and counts only these, which it has been handed since.
     pub bank_has_only: Option<RangeSet>,
     validators: [Validator; 6],
@@ -74,6 +76,8 @@ pub struct Device {
     pub answers: BTreeMap<Ticket, Answer>,
     pub questions: Vec<Action>,
     pub clock_is_ahead_s: i64,
+    /// For so long its steady clock has stood still.
+    pub slept: Duration,
 }
 
 impl Device {
@@ -119,6 +123,7 @@ impl World {
             archive_hides: None,
             returned: Vec::new(),
             bank_is_up: true,
+            horizon: None,
             bank_has_only: None,
             validators: Default::default(),
             cases: BTreeMap::new(),
@@ -140,13 +145,22 @@ impl World {
             Payer::new(self.sample.network.clone().into(), self.sample.account(0), self.sample.wallet(0));
         log.iter().for_each(|record| payer.replay(&record.entry).unwrap());
         let (sending, overdue_at, answers, questions) = Default::default();
-        Device { payer, log: log.to_vec(), sending, overdue_at, answers, questions, clock_is_ahead_s: 0 }
+        Device {
+            payer,
+            log: log.to_vec(),
+            sending,
+            overdue_at,
+            answers,
+            questions,
+            clock_is_ahead_s: 0,
+            slept: Duration::ZERO,
+        }
     }
 
     pub fn now(&self, device: &Device) -> Now {
         Now {
             wall: Timestamp(self.now.0.saturating_add_signed(device.clock_is_ahead_s * 1_000_000)),
-            steady: self.now,
+            steady: Timestamp(self.now.0 - device.slept.as_micros() as u64),
         }
     }
 
@@ -465,7 +479,7 @@ impl World {
             ..Grant::up_to(limit(Amount(self.deposit - self.withheld), &released))
         };
         let allowance = grant.sign(&self.network, &self.sample.banks[0], &self.sample.account(0));
-        BankAnswer::Account { allowance, released: released.amount().0.into(), horizon: None }
+        BankAnswer::Account { allowance, released: released.amount().0.into(), horizon: self.horizon }
     }
 
     fn hand_to_bank(&mut self, record: &Record) {

@@ -22,6 +22,7 @@ use super::handing_in::Spending;
 use super::shared::{Callers, Shared, State};
 use super::storage::MAX_UNFILED;
 use crate::disk::Proven;
+use crate::history::Return;
 use crate::{Courier, Deliveries, Delivery, Error, Fate, Outcome, Submission};
 
 /// A wallet that has nothing to do files a checkpoint after so many entries.
@@ -320,7 +321,7 @@ async fn inquire(shared: Arc<Shared>, inquiry: Inquiry) {
 async fn list(shared: Arc<Shared>, question: ListQuestion) {
     let (asked_at, wants_fresh) = {
         let state = shared.state.lock();
-        (Instant::now(), state.looked_at > state.checked_at)
+        (Instant::now(), state.looked_at.is_some_and(|it| state.basis_since(it).is_none()))
     };
     let lists = shared.inquirer.read_line(shared.account, &*shared, question.is_repeat, wants_fresh).await;
     if lists.may_be_lost {
@@ -332,7 +333,7 @@ async fn list(shared: Arc<Shared>, question: ListQuestion) {
             state.payer.handle_shut_out();
         }
         state.list_failure = lists.failure;
-        state.checked_at = (wants_fresh && lists.is_checked).then_some(asked_at).or(state.checked_at);
+        state.checked = lists.basis.filter(|_| wants_fresh).map(|it| (asked_at, it)).or(state.checked);
         state.payer.handle_listing(now, question, listing);
     });
 }
@@ -363,7 +364,7 @@ pub(super) async fn account(shared: &Arc<Shared>, fresh: bool) -> Result<BankAns
             state.payer.handle_opening(Opening { paid, unsettled, is_waived: false }, &filed)
         });
     }
-    shared.state.lock().daily_limit = said.daily_limit.map(Amount);
+    shared.state.lock().daily_limit = said.daily_limit.filter(|_| said.withholds_money()).map(Amount);
     let counted = said.paid.saturating_add(said.withdrawn);
     if fresh && said.daily_limit.is_some() && shared.state.lock().payer.handle_counted(counted) {
         shared.hand_in_again().await;
@@ -408,10 +409,11 @@ async fn ask_news(shared: Arc<Shared>) {
 }
 
 /// Tells the payer whether a payment has been paid back in full, and returns the same.
-pub(super) async fn ask_returned(shared: Arc<Shared>, terms: Terms) -> Option<bool> {
-    let is_returned = shared.inquirer.is_returned(&terms).await;
+pub(super) async fn ask_returned(shared: Arc<Shared>, terms: Terms) -> Option<Return> {
+    let answer = shared.inquirer.returned(&terms).await;
+    let is_returned = answer.map(|it| it == Return::Whole);
     shared.tell(|state, _| state.payer.handle_returned(terms.id(&shared.network), is_returned));
-    is_returned
+    answer
 }
 
 /// Gives the bank the void votes that were saved with these entries, and stops if it cannot answer. Whoever waits for the money

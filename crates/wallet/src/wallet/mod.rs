@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 use driver::Driver;
 use handing_in::HandingIn;
 use parking_lot::Mutex;
+pub use paying::Foreseen;
 pub use pending::Pending;
 use shared::{Shared, State};
 use storage::{Storage, Wanted};
@@ -256,7 +257,7 @@ impl Wallet {
         let began = self.shared.state.lock().begin_look();
         // Set no time limit: the task ends by itself, and a long history may take any time to read.
         Pending::new(&Self { patience: Duration::MAX, ..self.clone() }, Task::Look).end().await?;
-        Ok(self.shared.state.lock().checked_at >= Some(began))
+        Ok(self.shared.state.lock().basis_since(began).is_some())
     }
 
     /// For a wallet that may be an old copy. It takes on every payment of this key that the archives know, has the
@@ -368,11 +369,14 @@ impl Wallet {
         Ok(self.shared.payment(id)?.ok_or(Declined::Unknown(id))?)
     }
 
-    /// The error for a bill of more than `spendable`. It names the daily limit if the bank, when it last answered, had one.
+    /// The error for a bill of more than `spendable`, by the bank's last answer. It names the daily limit only if that is what
+    /// stands in the way, and says that the money is lacking only if the bank lacks no credit.
     pub fn shortfall(&self, spendable: Amount) -> Error {
-        match self.shared.state.lock().daily_limit {
-            Some(daily_limit) => Error::DailyLimit { spendable, daily_limit },
-            None => Declined::Insufficient { spendable }.into(),
+        let state = self.shared.state.lock();
+        match (state.daily_limit, state.payer.balance().horizon) {
+            (Some(daily_limit), _) => Error::DailyLimit { spendable, daily_limit },
+            (None, Some(_)) => Declined::BankBehind { spendable }.into(),
+            (None, None) => Declined::Insufficient { spendable }.into(),
         }
     }
 

@@ -8,6 +8,7 @@ use futures_util::{StreamExt, stream};
 use tallyline_payer::{Dossier, Return, Task};
 use tallyline_protocol::{
     Account, Amount, BankIndex, PayBack, PaymentId, PaymentRequest, Range, Reference, ReleaseProof, Terms,
+    Timestamp,
 };
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -21,6 +22,21 @@ use crate::{Bill, BillState, Declined, Error, Fate, OutgoingPayment, Paid, Payme
 /// A file of a million wrong amounts is refused after so many questions to the archives.
 const MOST_REFUSALS: usize = 100;
 const ASKED_AT_ONCE: usize = 4;
+
+/// The payment that a bill has so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "they are those of an `OutgoingPayment`")]
+pub struct Foreseen {
+    pub id: PaymentId,
+    pub state: PaymentState,
+    pub issued_at: Timestamp,
+}
+
+impl Foreseen {
+    fn of(outgoing: &OutgoingPayment) -> Self {
+        Self { id: outgoing.id, state: outgoing.state, issued_at: outgoing.payment.terms.issued_at }
+    }
+}
 
 impl Wallet {
     /// Pays, and waits for the receipt for as long as it takes. See [`Self::start`].
@@ -54,10 +70,7 @@ impl Wallet {
     /// For each of some thousands of bills: the payment that it has so far, if any, or why [`Self::start_all`] would decline it.
     /// It signs nothing, and several calls can read the disk at once. After a hundred refusals, it no longer asks whether
     /// the payment that a bill resembles has been paid back.
-    pub async fn foresee(
-        &self,
-        bills: &[Bill],
-    ) -> Result<Vec<Result<Option<(PaymentId, PaymentState)>, Declined>>, Error> {
+    pub async fn foresee(&self, bills: &[Bill]) -> Result<Vec<Result<Option<Foreseen>, Declined>>, Error> {
         self.learn_amendments(bills.iter().map(|bill| bill.payee.bank).collect()).await;
         let mut kept = BTreeSet::new();
         loop {
@@ -87,20 +100,21 @@ impl Wallet {
         let is_returned = state.is_settled()
             && ask_returned(self.shared.clone(), payment.terms)
                 .await
-                .ok_or(Declined::Waiting(Wait::PayBacks(id)))?;
+                .ok_or(Declined::Waiting(Wait::PayBacks(id)))?
+                == crate::history::Return::Whole;
         Ok((!is_returned).then_some(id))
     }
 
     async fn foresee_as_known(
         &self,
         bills: &[Bill],
-    ) -> Result<Vec<Result<Option<(PaymentId, PaymentState)>, Declined>>, Error> {
+    ) -> Result<Vec<Result<Option<Foreseen>, Declined>>, Error> {
         let (shared, bills) = (self.shared.clone(), bills.to_vec());
         let foresee = move || {
             let dossiers =
                 Vec::from_iter(bills.iter().filter_map(|bill| Dossier::of(bill.payee, &bill.reference)));
             shared.recalling(Wanted::Dossiers(&dossiers), |state, now| {
-                let with_state = |id: Option<_>| state.payer.outgoing(id?).map(|it| (it.id, it.state));
+                let with_state = |id: Option<_>| state.payer.outgoing(id?).map(Foreseen::of);
                 bills.iter().map(|bill| state.payer.foresee(now, bill).map(with_state)).collect()
             })
         };
@@ -213,11 +227,7 @@ impl Wallet {
     }
 
     /// Has a cancel with this reference confirmed, by the deadline or never, for the account's other tills to find.
-    pub(crate) async fn put_in_log(
-        &self,
-        reference: Reference,
-        deadline: tallyline_protocol::Timestamp,
-    ) -> Result<Paid, Error> {
+    pub(crate) async fn put_in_log(&self, reference: Reference, deadline: Timestamp) -> Result<Paid, Error> {
         loop {
             let id = Pending::new(self, Task::Note(reference, deadline)).confirmed().await?;
             match self.fate(id).await {

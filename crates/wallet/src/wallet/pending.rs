@@ -300,7 +300,9 @@ impl Pending {
                 Ok(Fate::Dead(proof)) => Some(Error::Dead(Box::new(proof))),
                 fate => fate.err(),
             },
-            Declined::Insufficient { spendable } => Some(self.wallet.shortfall(spendable)),
+            Declined::Insufficient { spendable } | Declined::BankBehind { spendable } => {
+                Some(self.wallet.shortfall(spendable))
+            }
             Declined::NoAllowance => state().bank_failure.take(),
             Declined::NoList => state().list_failure.take(),
             Declined::Barred(reason) => {

@@ -3,35 +3,41 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, stream};
+use tallyline_poll::Basis;
 use tallyline_protocol::{MAX_LIFETIME, PaymentId, Timestamp};
 
 use super::Wallet;
 use crate::Error;
+use crate::history::Return;
 
 const ASKED_AT_ONCE: usize = 8;
 
 impl Wallet {
-    /// Those of its confirmed payments `ids` that verified receipts show to have been paid back in full. It also says whether a
-    /// majority of the archives answered; otherwise some may be missing.
-    pub async fn returned(&self, ids: &BTreeSet<PaymentId>) -> Result<(BTreeSet<PaymentId>, bool), Error> {
+    /// Those of its confirmed payments `ids` that verified receipts show to have been paid back in full. Without a [`Basis`],
+    /// some may be missing.
+    pub async fn returned(
+        &self,
+        ids: &BTreeSet<PaymentId>,
+    ) -> Result<(BTreeSet<PaymentId>, Option<Basis>), Error> {
         let inquirer = &self.shared.inquirer;
-        if ids.is_empty() || inquirer.archives().is_empty() {
-            return Ok((BTreeSet::new(), true));
+        if let basis @ Some(_) = Basis::without_archives(&inquirer.archives()) {
+            return Ok((BTreeSet::new(), basis));
         }
         // A question for each of a million payments would take hours, so the account's incoming list says which are worth one.
-        let (listed, mut is_whole) = inquirer
-            .listed_incoming(self.account(), self.earliest_pay_back(ids).await?, usize::MAX, true)
-            .await;
+        let (listed, mut basis) =
+            inquirer.listed_incoming(self.account(), self.earliest_pay_back(ids).await?, usize::MAX).await;
         let originals = listed.into_iter().filter_map(|it| it.pays_back).filter(|id| ids.contains(id));
-        let ask =
-            async |id| Ok::<_, Error>((id, inquirer.is_returned(&self.payment(id)?.payment.terms).await));
+        let ask = async |id| Ok::<_, Error>((id, inquirer.returned(&self.payment(id)?.payment.terms).await));
         let mut answers = stream::iter(BTreeSet::from_iter(originals)).map(ask).buffered(ASKED_AT_ONCE);
         let mut returned = BTreeSet::new();
-        while let Some((id, is_returned)) = answers.next().await.transpose()? {
-            is_whole &= is_returned.is_some();
-            returned.extend((is_returned == Some(true)).then_some(id));
+        while let Some((id, answer)) = answers.next().await.transpose()? {
+            match answer {
+                Some(Return::Whole) => _ = returned.insert(id),
+                Some(Return::NotWhole(_)) => {}
+                None => basis = None,
+            }
         }
-        Ok((returned, is_whole))
+        Ok((returned, basis))
     }
 
     /// No pay-back of these payments is dated earlier, even by a slow clock.

@@ -7,6 +7,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_payer::{Now, Payer, Settlement, Ticket};
+use tallyline_poll::Basis;
 use tallyline_protocol::{
     Account, Amount, BankRefusal, Network, Offset, Payment, PaymentId, ProofFile, Receipt, Timestamp,
 };
@@ -47,14 +48,14 @@ pub(super) struct State {
     pub callers: Option<Callers>,
     /// Why the bank's last answer was of no use. The payer needs to know only that it was.
     pub bank_failure: Option<Error>,
-    /// The account's daily limit, if by the bank's last answer it has one.
+    /// The account's daily limit, if by the bank's last answer that keeps some of its money from being spent.
     pub daily_limit: Option<Amount>,
     /// Why the archives' last lists were of no use.
     pub list_failure: Option<Error>,
     /// When a caller last began to look.
     pub looked_at: Option<Instant>,
     /// When it last asked for fresh lists that a majority of the archives then gave.
-    pub checked_at: Option<Instant>,
+    pub checked: Option<(Instant, Basis)>,
     /// Why validators refuse some open payments, as a gateway last said. It is only for telling the user.
     pub barred: HashMap<PaymentId, BankRefusal>,
 }
@@ -67,9 +68,14 @@ pub(super) struct Callers {
 }
 
 impl State {
-    /// Has the lists asked for fresh until they have been given, and returns the time that `checked_at` must reach.
+    /// Has the lists asked for fresh until they have been given, and returns the time for [`Self::basis_since`].
     pub fn begin_look(&mut self) -> Instant {
         *self.looked_at.insert(Instant::now())
+    }
+
+    /// Given if a majority of the archives have listed all that the account had paid by `time`.
+    pub fn basis_since(&self, time: Instant) -> Option<Basis> {
+        self.checked.and_then(|(asked_at, basis)| (asked_at >= time).then_some(basis))
     }
 
     pub fn new(payer: Payer) -> Self {
@@ -80,7 +86,7 @@ impl State {
             daily_limit: None,
             list_failure: None,
             looked_at: None,
-            checked_at: None,
+            checked: None,
             barred: HashMap::default(),
         }
     }

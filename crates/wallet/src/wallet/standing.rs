@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tallyline_payer::{Dossier, PreparedTask, Task};
+use tallyline_poll::Basis;
 use tallyline_protocol::{PaymentId, Terms};
 use tokio::time::{sleep, timeout};
 
 use super::Wallet;
 use super::driver::ask_returned;
 use super::storage::Wanted;
+use crate::history::Return;
 use crate::inquiry::PATIENCE;
 use crate::{Bill, BillState, Declined, Error, OutgoingPayment, Wait};
 
@@ -20,7 +22,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(500);
 pub(super) struct Glance {
     began: Instant,
     ended: Instant,
-    is_checked: bool,
+    basis: Option<Basis>,
 }
 
 impl Wallet {
@@ -44,16 +46,21 @@ impl Wallet {
     /// not. That is [`Declined::Returned`]; or [`Declined::ReferenceTaken`] if the bill has since been paid in another amount; or
     /// [`Error::Unknown`] if too few archives can say. Every answer to a repeated bill passes through here.
     pub async fn not_kept(&self, ids: &BTreeSet<PaymentId>) -> Result<BTreeMap<PaymentId, Error>, Error> {
-        // Whoever repeats a bill may have heard from its payee that the money has not come.
-        if !ids.is_empty() {
-            self.shared.hand_in().await;
+        if ids.is_empty() {
+            return Ok(BTreeMap::new());
         }
+        // Whoever repeats a bill may have heard from its payee that the money has not come.
+        self.shared.hand_in().await;
         let (began, _turn) = (Instant::now(), self.questions.acquire().await.expect("it is never closed"));
         // Archives that have just started cannot say yet, so they are asked for as long as a bill waits for anything else.
-        let (returned, is_sure) = loop {
-            let (returned, is_sure) = self.ask_which_returned(ids).await?;
-            if is_sure || began.elapsed() >= self.patience || self.shared.inquirer.passes.is_shut_out() {
-                break (returned, is_sure);
+        let (returned, basis) = loop {
+            let (returned, basis) = self.ask_which_returned(ids).await?;
+            if basis.is_some()
+                || returned.len() == ids.len()
+                || began.elapsed() >= self.patience
+                || self.shared.inquirer.passes.is_shut_out()
+            {
+                break (returned, basis);
             }
             sleep(ASK_AGAIN).await;
         };
@@ -64,9 +71,11 @@ impl Wallet {
                 cause: Box::new(Declined::Waiting(Wait::PayBacks(id)).into()),
             },
         };
-        let mut not_kept = BTreeMap::from_iter(ids.iter().filter(|_| !is_sure).map(|&id| (id, doubt(id))));
+        let mut not_kept =
+            BTreeMap::from_iter(ids.iter().filter(|_| basis.is_none()).map(|&id| (id, doubt(id))));
         // Whoever hears that a bill went back may pay it anew, so no other device must have done that already.
-        let is_informed = !returned.is_empty() && self.glance(Instant::now()).await && !self.is_behind();
+        let is_informed =
+            !returned.is_empty() && self.glance(Instant::now()).await.is_some() && !self.is_behind();
         for id in returned {
             let why = match self.replacement(id).await? {
                 Some(other) => Declined::ReferenceTaken(other).into(),
@@ -82,10 +91,13 @@ impl Wallet {
     async fn ask_which_returned(
         &self,
         ids: &BTreeSet<PaymentId>,
-    ) -> Result<(BTreeSet<PaymentId>, bool), Error> {
+    ) -> Result<(BTreeSet<PaymentId>, Option<Basis>), Error> {
         let Some(&id) = ids.first().filter(|_| ids.len() == 1) else { return self.returned(ids).await };
-        let is_returned = ask_returned(self.shared.clone(), self.payment(id)?.payment.terms).await;
-        Ok((BTreeSet::from_iter(is_returned.and_then(|it| it.then_some(id))), is_returned.is_some()))
+        Ok(match ask_returned(self.shared.clone(), self.payment(id)?.payment.terms).await {
+            Some(Return::Whole) => ([id].into(), None),
+            Some(Return::NotWhole(basis)) => ([].into(), Some(basis)),
+            None => Default::default(),
+        })
     }
 
     /// Another payment for the same bill that is not dead, and is not known to have gone back.
@@ -97,7 +109,7 @@ impl Wallet {
             .recalling(Wanted::Dossiers(dossier.as_slice()), |state, _| state.payer.payments_in(dossier))?;
         for other in alive.into_iter().filter(|it| it.id != id) {
             if other.state.is_open()
-                || ask_returned(self.shared.clone(), other.payment.terms).await != Some(true)
+                || ask_returned(self.shared.clone(), other.payment.terms).await != Some(Return::Whole)
             {
                 return Ok(Some(other.id));
             }
@@ -123,32 +135,32 @@ impl Wallet {
         let prepared =
             Vec::from_iter(tasks.iter().map(|task| PreparedTask::new(self.network(), task.clone())));
         let dossiers = Vec::from_iter(prepared.iter().flat_map(PreparedTask::dossiers).copied());
-        let judge = |is_checked| {
+        let judge = |basis| {
             self.shared.recalling(Wanted::Dossiers(&dossiers), |state, now| {
-                Vec::from_iter(tasks.iter().map(|task| state.payer.standing(now, task, is_checked)))
+                Vec::from_iter(tasks.iter().map(|task| state.payer.standing(now, task, basis)))
             })
         };
-        let mut standings = judge(false)?;
+        let mut standings = judge(None)?;
         if standings.contains(&Ok(BillState::Unknown(None))) {
             standings = judge(self.glance(since).await)?;
         }
         self.save().await.map(|()| standings)
     }
 
-    /// Whether a majority of the archives have listed the account's payments, lately and `since` then.
-    async fn glance(&self, since: Instant) -> bool {
-        if self.shared.inquirer.archives().is_empty() {
-            return true;
+    /// Given if a majority of the archives have listed the account's payments, lately and `since` then.
+    async fn glance(&self, since: Instant) -> Option<Basis> {
+        if let basis @ Some(_) = Basis::without_archives(&self.shared.inquirer.archives()) {
+            return basis;
         }
         let mut last = self.shared.glance.lock().await;
         if let Some(glance) = last.filter(|it| it.began >= since && it.ended.elapsed() < PATIENCE) {
-            return glance.is_checked;
+            return glance.basis;
         }
         let began = self.shared.state.lock().begin_look();
         let look = super::Pending::new(self, Task::Look);
         let _ended = timeout(PATIENCE, look.closed()).await;
-        let is_checked = self.shared.state.lock().checked_at >= Some(began);
-        *last = Some(Glance { began, ended: Instant::now(), is_checked });
-        is_checked
+        let basis = self.shared.state.lock().basis_since(began);
+        *last = Some(Glance { began, ended: Instant::now(), basis });
+        basis
     }
 }

@@ -60,9 +60,9 @@ impl Payer {
     async fn returned(&self, archives: [Router; 3]) -> (bool, bool) {
         let network = network(&self.sample, archives).await;
         let wallet = Wallet::open(&self.folder, network, WalletOptions::default()).await.unwrap();
-        let (returned, is_whole) = with_no_timer(wallet.returned(&BTreeSet::from([self.id]))).await.unwrap();
+        let (returned, basis) = with_no_timer(wallet.returned(&BTreeSet::from([self.id]))).await.unwrap();
         wallet.close().await;
-        (returned.contains(&self.id), is_whole)
+        (returned.contains(&self.id), basis.is_some())
     }
 }
 
@@ -121,6 +121,38 @@ async fn archives_that_have_lost_a_payments_time_do_not_show_that_nothing_went_b
     for (horizon, is_sure) in [(payer.paid.issued_at, false), (Timestamp(7), true)] {
         let archives = [(); 3].map(|()| payer.listing(0, 0, Some(horizon)));
         assert_eq!(payer.returned(archives).await, (false, is_sure));
+    }
+}
+
+/// An archive's incoming list of so many pages. Each has one payment from just before `Sample::EPOCH`, which is new unless it
+/// `repeats`. It is fresh, if at all, only when it is asked to be.
+fn rush(sample: &Sample, pages: u64, repeats: bool, is_fresh: bool) -> Router {
+    let sample = sample.clone();
+    let list = async move |Query(query): Query<HashMap<String, String>>| {
+        let at: u64 = query.get("cursor").map_or(0, |it| it.parse().unwrap());
+        let mut status = disks::status(&sample, &sample.payment(0, 1, if repeats { 0 } else { at }, 1));
+        status.timestamp = Some(Sample::EPOCH);
+        let next = (at + 1 < pages).then(|| (at + 1).to_string());
+        let fresh = is_fresh && query.contains_key("fresh") && query["direction"] == "incoming";
+        Json(json!({ "payments": [status], "next": next, "caught_up_to": 9, "fresh": fresh }))
+    };
+    Router::new().route("/v1/accounts/{account}/payments", get(list))
+}
+
+#[tokio::test]
+async fn an_incoming_list_is_whole_only_if_it_is_fresh_and_ends_however_long_the_rush_before_it() {
+    let sample = Sample::new(1, 6);
+    for (pages, repeats, is_fresh, is_whole) in [
+        (1, false, true, true),
+        (1, false, false, false),
+        (150, false, true, true),
+        (u64::MAX, true, true, false),
+    ] {
+        let archives = [(); 3].map(|()| rush(&sample, pages, repeats, is_fresh));
+        let inquirer = Inquirer::new(network(&sample, archives).await);
+        let since = Sample::EPOCH + Duration::from_secs(1);
+        let (listed, basis) = with_no_timer(inquirer.incoming(sample.account(1), since, 50)).await.unwrap();
+        assert_eq!((listed.len(), basis.is_some()), (0, is_whole), "{pages} pages");
     }
 }
 

@@ -63,7 +63,7 @@ type Totals = {
   allowance: Allowance;
   released: bigint;
   horizon: bigint | undefined;
-  /** The most that the account may pay in one day, if there is a most. */
+  /** The most that the account may pay in one day, if that keeps some of its money from being spent. */
   dailyLimit?: bigint;
   /** What the bank's books show as paid or withdrawn. */
   counted: bigint;
@@ -154,6 +154,8 @@ async function askTotals(
     term: number;
     signature: string;
     released: string;
+    deposited?: string;
+    received?: string;
     paid?: string;
     withdrawn?: string;
     horizon?: number;
@@ -182,9 +184,11 @@ async function askTotals(
   if (allowance.term > 0) await learnUntil(network, hasKey, request.signal);
   await quickly(() => verifyAllowance(network, { payer: account, allowance, format: 2 }));
   const sum = (text = "") => (/^[0-9]{1,39}$/.test(text) ? BigInt(text) : 0n);
-  const dailyLimit = /^[0-9]{1,20}$/.test(answer.daily_limit ?? "")
-    ? BigInt(answer.daily_limit ?? 0)
-    : undefined;
+  const isWithheld = allowance.limit < sum(answer.deposited) + sum(answer.received) + sum(answer.released);
+  const dailyLimit =
+    isWithheld && /^[0-9]{1,20}$/.test(answer.daily_limit ?? "")
+      ? BigInt(answer.daily_limit ?? 0)
+      : undefined;
   // A wallet gets its own dead payments released, so only a lack of credits can make its balance too low.
   const horizon = answer.horizon_spares_credits === true ? undefined : (answer.horizon ?? undefined);
   ensure(horizon === undefined || Number.isInteger(horizon), "malformed", "the bank's horizon is not a time");

@@ -71,6 +71,26 @@ class Absent {
   }
 }
 
+/**
+ * Shows that a majority of the archives have given all that was final when they were asked, or that none is listed. Nothing else
+ * lets a wallet say that a bill is unpaid, or that an earlier payment has not gone back. Only `basisOf` makes one.
+ */
+class Basis {
+  // biome-ignore lint/correctness/noUnusedPrivateClassMembers: with a private member, no other object has this type
+  readonly #isFromAPoll = true;
+}
+
+export type { Basis };
+
+export const basisOf = (verdict: Verdict<unknown>): Basis | undefined =>
+  (
+    verdict.is === "absent"
+      ? verdict.coverage.isFresh
+      : verdict.is === "unknown" && verdict.why === "no_archive"
+  )
+    ? new Basis()
+    : undefined;
+
 /** This never means that the thing did not happen. */
 export interface Unknown {
   is: "unknown";

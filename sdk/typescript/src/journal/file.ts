@@ -96,13 +96,14 @@ export class FileJournal implements Journal {
   }
 
   async scan(visit: (line: string) => void): Promise<void> {
-    const { edges, size } = await readLines(this.path, this.#edges[0] ?? 0, visit);
-    const whole = edges.at(-1) ?? 0;
     const noted = await notedLengths(this.path);
+    const saved = noted.length > 0 ? Math.max(...noted) : Infinity;
+    const { edges, size } = await readLines(this.path, this.#edges[0] ?? 0, visit, saved);
+    const whole = edges.at(-1) ?? 0;
     if (noted.some((length) => whole < length && length <= size)) {
       throw damaged(`${this.path} has lost the end of a line that was saved`);
     }
-    // Any other line without its end was never acknowledged, so nothing was done on the strength of it.
+    // The rest was never acknowledged, so nothing was done on the strength of it.
     await this.file.truncate(whole);
     // What a killed predecessor wrote may not have reached the disk.
     await this.file.datasync();
@@ -231,11 +232,15 @@ export class FileJournal implements Journal {
   }
 }
 
-/** Visits the lines from `start` on that have their ends, and says where they are. No string could hold a long file. */
+/**
+ * Visits the lines from `start` on that have their ends, and says where they are. No string could hold a long file. Beyond `saved`
+ * it stops at a line with a zero byte, since a power cut may keep the later pages of a write and not the first.
+ */
 async function readLines(
   path: string,
   start: number,
   visit: (line: string) => void,
+  saved = Infinity,
 ): Promise<{ edges: number[]; size: number }> {
   const edges = [start];
   let [unended, size]: [Buffer[], number] = [[], start];
@@ -245,7 +250,9 @@ async function readLines(
   }) as AsyncIterable<Buffer>) {
     let from = 0;
     for (let end = chunk.indexOf(NEWLINE); end >= 0; end = chunk.indexOf(NEWLINE, from)) {
-      visit(Buffer.concat([...unended, chunk.subarray(from, end)]).toString());
+      const line = Buffer.concat([...unended, chunk.subarray(from, end)]);
+      if ((edges.at(-1) ?? 0) >= saved && line.includes(0)) return { edges, size: size + end + 1 };
+      visit(line.toString());
       [unended, from] = [[], end + 1];
       edges.push(size + from);
     }

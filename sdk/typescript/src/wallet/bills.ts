@@ -54,10 +54,10 @@ export class BillTask implements Task {
   readonly #withinMs: number | undefined;
   /** What the reference names. Only a payment within its lifetime pays it. */
   readonly #request: RequestName | undefined;
-  /** When `withinMs` starts to run, on the steady clock. */
-  #startMs: number;
-  readonly #askedMs: number;
-  /** The payments for it that had left this wallet when it was asked for. */
+  /** How long after it was asked for `withinMs` starts to run, at most. */
+  #graceMs = GRACE_MS;
+  readonly #asked: Now;
+  /** The payments that it had when it was asked for. Even one that is only prepared may have been sent by a copy of the journal. */
   readonly #known: Hex[] = [];
 
   constructor(
@@ -68,8 +68,7 @@ export class BillTask implements Task {
     readonly isHeld = false,
   ) {
     [this.payee, this.#amount, this.#reference] = [parseAddress(payee), amount, referenceBytes(reference)];
-    [this.expiresAt, this.#withinMs, this.#startMs] = [expiresAt, withinMs, now.steadyMs + GRACE_MS];
-    this.#askedMs = now.steadyMs;
+    [this.expiresAt, this.#withinMs, this.#asked] = [expiresAt, withinMs, now];
     verifyAccount(this.payee);
     ensure(this.payee !== payer, "to_self", "a payment to oneself is a cancel, and moves no money");
     ensureAmount(amount);
@@ -89,8 +88,7 @@ export class BillTask implements Task {
     ensure(isPossible, "malformed", "`withinMs` is from 5,000 to 3,600,000");
     this.#subject = subjectOf({ payee: this.payee, reference: this.#reference });
     // The disk is read now, and not for a whole run in one turn of the event loop.
-    if (this.isNamed)
-      this.#known = ledger.about(this.#subject).flatMap(({ id }) => (ledger.held.has(id) ? [] : id));
+    if (this.isNamed) this.#known = ledger.about(this.#subject).map(({ id }) => id);
     // A request's reference may have been typed by hand, and its till still wants the request's dates.
     this.#request = parseReference(this.#reference);
     this.expiresAt = this.#latestDeadline(now);
@@ -122,16 +120,14 @@ export class BillTask implements Task {
     const earlier = this.isNamed ? this.#judgeByReference() : this.#takeOver(now);
     if (earlier) return earlier;
     const issuedAt = greatest(now.time, this.#request ? opensAt(this.#request) : 0n);
-    const startMs = Math.min(this.#startMs, now.steadyMs);
+    const usedMs = Math.max(0, atMostMsSince(this.#asked, now) - this.#graceMs);
     const left =
-      this.#withinMs === undefined
-        ? MAX_LIFETIME
-        : BigInt(Math.round((startMs - now.steadyMs + this.#withinMs) * 1000));
+      this.#withinMs === undefined ? MAX_LIFETIME : BigInt(Math.round((this.#withinMs - usedMs) * 1000));
     const deadline = least(
       issuedAt + least(left, this.ledger.network.longestDeadline),
       this.#latestDeadline(now),
     );
-    const waited = BigInt(Math.round((now.steadyMs - this.#askedMs) * 1000));
+    const waited = BigInt(Math.round((now.steadyMs - this.#asked.steadyMs) * 1000));
     if (least(left, deadline - now.time) < greatest(LEAST_LIFETIME - waited, LAST_CHANCE)) {
       if (this.ledger.isBehind) return { wait: { for: "history" } };
       if (this.ledger.old.isShort) return { wait: { for: "old_receipts" } };
@@ -158,7 +154,7 @@ export class BillTask implements Task {
   }
 
   onSigned(now: Now): void {
-    this.#startMs = Math.min(this.#startMs, now.steadyMs);
+    this.#graceMs = Math.min(this.#graceMs, atMostMsSince(this.#asked, now));
   }
 
   #hasReference({ payment }: OutgoingPayment): boolean {
@@ -215,6 +211,12 @@ export class BillTask implements Task {
     }
     return undefined;
   }
+}
+
+/** The steady clock stands still while the machine sleeps, and the time of day may be set back, so a deadline goes by whichever has run further. */
+function atMostMsSince(then: Now, now: Now): number {
+  const byDay = (now.machineTime ?? now.time) - (then.machineTime ?? then.time);
+  return Math.max(now.steadyMs - then.steadyMs, Number(byDay) / 1000);
 }
 
 export function ensureAmount(amount: bigint): void {

@@ -6,6 +6,7 @@ import { fetchAmendments } from "../client/amendments.js";
 import { fetchTime, PATIENCE_MS } from "../client/archives.js";
 import { type Freshness, fetchTotals } from "../client/bank.js";
 import { Courier, type CourierOptions } from "../client/courier.js";
+import { type Basis, basisOf, Poll } from "../client/poll.js";
 import { FIRST_DEADLINE_MS } from "../client/retry.js";
 import { inSlices, nextTurn, SLICE, Turnstile } from "../client/slices.js";
 import { backoffMs, listenersOf, pause, Scope, until } from "../client/time.js";
@@ -106,8 +107,6 @@ export class Driver {
   readonly payer: Payer;
   readonly store: Store;
   readonly patienceMs: number;
-  /** By the bank's last fresh word, it may lack money that came by this time. */
-  horizon: bigint | undefined;
   /** Whether the last reading showed that nobody will ever prove some of the account's points. */
   isHistoryLost = false;
   /** How many calls are under way that allow a cancel to be signed. */
@@ -134,8 +133,8 @@ export class Driver {
   /** The doubt that there was when the bank was last asked. */
   #askedAbout: Payer["allowanceDoubt"];
   /** When it last asked for a fresh history that most archives then gave. */
-  #checkedMs = -Infinity;
-  #glance = { askedMs: -Infinity, read: Promise.resolve(false) };
+  #checked: { askedMs: number; basis?: Basis } = { askedMs: -Infinity };
+  #glance: { askedMs: number; read: Promise<unknown> } = { askedMs: -Infinity, read: Promise.resolve() };
   #isSigning = false;
   #nextFillMs = 0;
   #isDue = false;
@@ -260,16 +259,16 @@ export class Driver {
     await this.#read(patienceMs, false);
   }
 
-  /** The same, and it says whether most of them showed all that was paid before the call. */
-  look(): Promise<boolean> {
+  /** The same, and it gives a basis if most of them showed all that was paid before the call. */
+  look(): Promise<Basis | undefined> {
     return this.#read(PATIENCE_MS, true);
   }
 
-  async #read(patienceMs: number, wantsFresh: boolean): Promise<boolean> {
+  async #read(patienceMs: number, wantsFresh: boolean): Promise<Basis | undefined> {
     const askedMs = performance.now();
     const { doubts } = this.payer;
     const reader = this.#reader(patienceMs);
-    const { isHeard, isChecked, mayBeLost } = await readHistory(
+    const { isHeard, basis, mayBeLost } = await readHistory(
       this.archives,
       reader,
       wantsFresh,
@@ -282,8 +281,8 @@ export class Driver {
     if (isHeard || this.archives.length === 0) this.payer.handleListEnd(doubts);
     else if (this.store.passes.isShutOut)
       for (const { reject } of this.#waiters) reject(new TallylineError("other_key", OTHER_KEY));
-    if (wantsFresh && isChecked) this.#checkedMs = Math.max(this.#checkedMs, askedMs);
-    return isChecked;
+    if (wantsFresh && basis && askedMs > this.#checked.askedMs) this.#checked = { askedMs, basis };
+    return basis;
   }
 
   #reader(patienceMs: number): HistoryReader {
@@ -313,8 +312,8 @@ export class Driver {
     };
   }
 
-  /** Whether most archives have shown all that the account has paid, lately and since that time. Bills that fail together ask them once. */
-  async glance(sinceMs: number, signal?: AbortSignal): Promise<boolean> {
+  /** Given if most archives have shown all that the account has paid, lately and since that time. Bills that fail together ask them once. */
+  async glance(sinceMs: number, signal?: AbortSignal): Promise<Basis | undefined> {
     const freshMs = Math.max(sinceMs, performance.now() - PATIENCE_MS);
     if (!signal?.aborted) {
       if (this.#glance.askedMs < freshMs) this.#glance = { askedMs: performance.now(), read: this.look() };
@@ -322,8 +321,9 @@ export class Driver {
       await until(this.#glance.read, patience.signal).then(patience.end, patience.end);
     }
     const { isBehind, old, known, allowance } = this.ledger;
-    const isChecked = this.#checkedMs >= freshMs || this.archives.length === 0;
-    return isChecked && !isBehind && !old.isShort && known >= (allowance?.floor ?? 0n);
+    if (isBehind || old.isShort || known < (allowance?.floor ?? 0n)) return undefined;
+    if (this.archives.length === 0) return basisOf(Poll.judge({}, []));
+    return this.#checked.askedMs >= freshMs ? this.#checked.basis : undefined;
   }
 
   connect(signal?: AbortSignal): Promise<void> {
@@ -361,7 +361,7 @@ export class Driver {
     if (!this.ledger.allowance && this.payer.handleFirstCount(totals.counted + released))
       void this.#courier.connect(this.#hearingBank.signal);
     this.payer.handleBank(allowance, released, tasks, dailyLimit, fresh);
-    if (fresh) this.horizon = horizon;
+    if (fresh) this.payer.horizon = horizon;
     if (!this.#hearingBank.signal.aborted) this.store.checkUp(spending, totals);
     void this.store.releases.handleWord(released, total(this.ledger.released), this.#open.signal);
     this.wake();

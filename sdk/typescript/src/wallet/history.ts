@@ -4,7 +4,16 @@
 import { ask, callWhenFree, hasSkipped, haveSkipped } from "../client/archives.js";
 import { fetchSettled } from "../client/bank.js";
 import { cursorFrom, fromBase64 } from "../client/http.js";
-import { ALL, type Coverage, type Covering, common, coverageOf, type Need } from "../client/poll.js";
+import {
+  ALL,
+  type Basis,
+  basisOf,
+  type Coverage,
+  type Covering,
+  common,
+  coverageOf,
+  type Need,
+} from "../client/poll.js";
 import { until } from "../client/time.js";
 import { ensure } from "../error.js";
 import { verifyAllowance } from "../protocol/allowance.js";
@@ -29,7 +38,7 @@ const REVOKING_FROM = 1n << 63n;
 type Settled = { proofs: string[]; to: string; more: boolean };
 
 /** `mayBeLost` says that so many archives lack some history that the rest are no majority. */
-type Read = { isHeard: boolean; isChecked: boolean; mayBeLost: boolean };
+type Read = { isHeard: boolean; basis: Basis | undefined; mayBeLost: boolean };
 
 export interface HistoryReader extends ProofReader {
   ledger: Pick<Ledger, "known" | "settled" | "has" | "get" | "old" | "allowance">;
@@ -44,8 +53,7 @@ export interface HistoryReader extends ProofReader {
 
 /**
  * Reads the receipts and releases from `known` on, and then the payments beyond them. Says whether any archive came to the end,
- * and whether most did with no sign that they lack something of this account. If it `wantsFresh` lists, only those count which have
- * all that was paid before this call.
+ * and if it `wantsFresh` lists, it gives a basis once most have shown all that the account had paid before this call.
  */
 export async function readHistory(
   archives: readonly string[],
@@ -76,9 +84,9 @@ export async function hasHole(
     voted.push(rangeOf(payment.terms));
     wallet.onListed(id, payment);
   };
-  const { isChecked } = await readLine(archives, { ...wallet, onListed }, { fresh: "required" }, signal);
+  const { basis } = await readLine(archives, { ...wallet, onListed }, { fresh: "required" }, signal);
   const isBelowFloor = ledger.known < (ledger.allowance?.floor ?? 0n);
-  return isChecked && (isBelowFloor || total(voted.reduce(joined, ledger.settled)) < settled);
+  return basis !== undefined && (isBelowFloor || total(voted.reduce(joined, ledger.settled)) < settled);
 }
 
 async function readLine(
@@ -127,10 +135,10 @@ async function readLine(
       mayBeSpared && (await isSpared(archive, listed.wholeSince - 1, reader, signal).catch(() => false));
     return spared ? { ...listed, wholeSince: 0 } : listed;
   }).finally(patience.end);
-  if (verdict.is !== "unknown") return { isHeard: true, isChecked: true, mayBeLost: false };
+  if (verdict.is !== "unknown") return { isHeard: true, basis: basisOf(verdict), mayBeLost: false };
   return {
     isHeard: verdict.heard > 0,
-    isChecked: verdict.why === "no_archive",
+    basis: basisOf(verdict),
     mayBeLost: verdict.why === "lost",
   };
 }

@@ -41,7 +41,7 @@ import { type Added, added, claimOf, type Ledger, type LedgerEntry, subjectOf } 
 import { heldBack, type Opening } from "./old-line.js";
 import type { OutgoingPayment } from "./outgoing.js";
 import { isClaim, isKnock, type Knock, Turns } from "./turns.js";
-import type { Wait } from "./wait.js";
+import { bankBehind, type Wait } from "./wait.js";
 
 /** The most bills in a run. The protocol allows 4,096, but these fit in one request, and hold this thread only briefly. */
 export const MAX_RUN_BILLS = 512;
@@ -60,6 +60,8 @@ const REJUDGE_MS = 500;
 const DOUBTED_MS = 300;
 /** How long the network's word on the time stays fresh. A steady clock stops while its machine sleeps. */
 const CHECKED_FOR = 10_000_000n;
+/** For so long a bank that may lack some money is asked again, before a bill is told so. */
+const LAGGING_MS = 6000;
 /** A bank clears what lies beyond the limit only while the line stands still. So cancelling in steps rests after so many, for so long. */
 const STEPS = 16;
 const REST_MS = 1000;
@@ -68,6 +70,8 @@ export interface Now {
   /** Microseconds since the Unix epoch. It dates payments, and may be wrong. */
   time: bigint;
   steadyMs: number;
+  /** The machine's time of day, if `time` is the network's. */
+  machineTime?: bigint;
   /** Whether `time` has just come from the network, since the machine's clock has proved wrong. */
   isChecked?: boolean;
 }
@@ -120,6 +124,10 @@ export class Payer {
   doubtedTerm: number | undefined;
   /** Set by a death that a revoked allowance would explain. Whatever is signed under such an allowance dies too. */
   allowanceDoubt: { untilMs: number } | undefined;
+  /** Set if, by its last fresh answer, the bank may lack money that came by this time. */
+  horizon: bigint | undefined;
+  /** Since when each task has lacked money by a bank that may lack some. */
+  readonly #doubtedSinceMs = new WeakMap<Task, number>();
   /** The bank's last word. It decides only whether to wait, and what balance to show. */
   #bank: { limit: bigint; released: bigint; dailyLimit?: bigint } | undefined;
   /** What the bank's first answer counted. Reaching that ends the doubt which it raised, with no wait for a list. */
@@ -183,7 +191,7 @@ export class Payer {
     const { machine, time } = this.#anchor;
     const elapsed = BigInt(Math.round((now.steadyMs - machine.steadyMs) * 1000));
     const isChecked = machine.time <= now.time && now.time < machine.time + CHECKED_FOR;
-    return { time: time + elapsed, steadyMs: now.steadyMs, isChecked };
+    return { time: time + elapsed, steadyMs: now.steadyMs, machineTime: now.time, isChecked };
   }
 
   /** What stands between the wallet and its next run. */
@@ -616,7 +624,7 @@ export class Payer {
     const [first] = drafts.keys();
     const fits = !task.isHeld && !first?.isHeld && draft.amount <= left;
     if (first && (!fits || (subject && bySubject.has(subject)))) return undefined;
-    if (draft.amount > left) return this.#lackMoney(task, draft.amount, left);
+    if (draft.amount > left) return this.#lackMoney(now, task, draft.amount, left);
     drafts.set(task, draft);
     if (subject) bySubject.set(subject, draft);
     plan.end += draft.amount;
@@ -630,12 +638,19 @@ export class Payer {
     return id && this.ledger.old.pending.has(this.ledger.get(id)) ? id : undefined;
   }
 
-  #lackMoney(task: Task, amount: bigint, left: bigint): Step {
+  #lackMoney({ steadyMs }: Now, task: Task, amount: bigint, left: bigint): Step {
     if (!this.#askedBank.has(task)) return { wait: { for: "bank" } };
     if (amount <= left + this.returning) return { wait: { for: "release" } };
     if (!this.#askedFresh.has(task)) return { wait: { for: "bank" } };
     const spendable = greatest(left + this.returning, 0n);
     const dailyLimit = this.#bank?.dailyLimit;
+    if (this.horizon !== undefined && dailyLimit === undefined) {
+      const sinceMs = this.#doubtedSinceMs.get(task) ?? steadyMs;
+      this.#doubtedSinceMs.set(task, sinceMs);
+      return steadyMs < sinceMs + LAGGING_MS
+        ? { wait: { for: "bank" } }
+        : { refusal: bankBehind(this.network, spendable) };
+    }
     const today =
       dailyLimit === undefined
         ? ""

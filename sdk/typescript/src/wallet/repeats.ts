@@ -3,14 +3,14 @@
 // A repeated bill counts as paid only if its payment has not gone back. A payroll that is run again would ask each archive about each of
 // its rows. So once many are waiting, one list says which are worth a question, as it does for the Rust wallet's batches.
 
-import { askWord, callWhenFree, PATIENCE_MS } from "../client/archives.js";
+import { ask, callWhenFree, PATIENCE_MS } from "../client/archives.js";
 import { cursorFrom, fromBase64 } from "../client/http.js";
-import { ALL, type Coverage, type Covering, common, coverageOf } from "../client/poll.js";
+import { ALL, basisOf, type Coverage, type Covering, common, coverageOf } from "../client/poll.js";
 import { PAGE } from "../client/search.js";
 import { nextTurn, Queue } from "../client/slices.js";
 import { type Credentials, Scope, until } from "../client/time.js";
 import type { Account } from "../protocol/account.js";
-import { decode, type Hex, U64_MAX } from "../protocol/codec.js";
+import { decode, type Hex } from "../protocol/codec.js";
 import { payBackOf } from "../protocol/payback.js";
 import { MAX_LIFETIME, Payment } from "../protocol/payment.js";
 import { greatest, least } from "../protocol/range.js";
@@ -36,17 +36,17 @@ export class Repeats {
     private readonly passes: Credentials,
   ) {}
 
-  /** How much of a payment has gone back. That is what `ask` says, unless a look shows that nothing has. */
+  /** How much of a payment has gone back. That is what `search` says, unless a look shows that nothing has. */
   async returned(
     id: Hex,
     issuedAt: bigint,
-    ask: () => Promise<bigint | null>,
+    search: () => Promise<bigint | null>,
     signal?: AbortSignal,
   ): Promise<bigint | null> {
     try {
       const named =
         ++this.#asking > AT_ONCE ? await until(this.#join(issuedAt), signal).catch(() => {}) : undefined;
-      return named?.has(id) === false ? 0n : await this.#questions.run(ask);
+      return named?.has(id) === false ? 0n : await this.#questions.run(search);
     } finally {
       this.#asking--;
     }
@@ -70,10 +70,10 @@ export class Repeats {
     const [since, named] = [greatest(0n, issuedAt - 2n * MAX_LIFETIME), new Set<Hex>()];
     const scope = new Scope().showing(this.passes).endAfter(PATIENCE_MS);
     const read = (archive: string, signal: AbortSignal) => this.#read(archive, since, named, signal);
-    const isWhole = await askWord(this.archives(), { since, fresh: "required" }, scope.signal, read).finally(
+    const verdict = await ask(this.archives(), { since, fresh: "required" }, scope.signal, read).finally(
       scope.end,
     );
-    return isWhole ? named : undefined;
+    return basisOf(verdict) ? named : undefined;
   }
 
   async #read(archive: string, since: bigint, named: Set<Hex>, signal: AbortSignal): Promise<Coverage> {
@@ -83,15 +83,14 @@ export class Repeats {
         `/v1/accounts/${this.account}/payments?${new URLSearchParams(query)}`,
         signal,
       );
-    // An archive checks that it is level with the validators only for a list of outgoing payments, so this asks for an empty one.
-    const { fresh } = await get({ direction: "outgoing", above: String(U64_MAX), limit: "1", fresh: "true" });
     for (let [cursor, coverage] = ["", ALL]; ; ) {
-      const page = await get({ direction: "incoming", limit: String(PAGE), cursor });
+      // The list grows only at its top, so its first page answers for the freshness of the rest.
+      const page = await get({ direction: "incoming", limit: String(PAGE), cursor, fresh: String(!cursor) });
       for (const { payment } of page.payments) {
         const payBack = payBackOf(decode(Payment, fromBase64(payment)).terms);
         if (payBack) named.add(payBack.original);
       }
-      coverage = common([coverage, coverageOf({ ...page, fresh })]);
+      coverage = common([coverage, coverageOf({ ...page, fresh: page.fresh || cursor !== "" })]);
       // An archive lists the payment that it saw last first.
       const times = page.payments.flatMap(({ timestamp }) => timestamp ?? []);
       if (page.next === null || (times.length > 0 && Math.max(...times) < since)) return coverage;

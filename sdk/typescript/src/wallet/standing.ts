@@ -59,10 +59,10 @@ export async function conclude(
     throw error.retry ? new TimedOut(id, driver.refusalOf(id)) : new Unknown(error, id);
   }
   driver.ensureOpen();
-  const isInformed = !task.earlier() && (await driver.glance(sinceMs, signal));
+  const basis = task.earlier() ? undefined : await driver.glance(sinceMs, signal);
   await driver.store.saved();
   const earlier = task.earlier();
-  if (!earlier) throw isInformed ? error : new Unknown(error, undefined, driver.store.passes.isShutOut);
+  if (!earlier) throw basis ? error : new Unknown(error, undefined, driver.store.passes.isShutOut);
   const { id, state } = earlier.outgoing;
   if (!earlier.isSame) throw new Unknown(error, id);
   if (state === "pending") throw new TimedOut(id, driver.refusalOf(id));

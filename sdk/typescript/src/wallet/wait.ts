@@ -2,6 +2,7 @@
 
 import { TallylineError } from "../error.js";
 import type { Hex } from "../protocol/codec.js";
+import type { Network } from "../protocol/network.js";
 import type { Range } from "../protocol/range.js";
 
 /** What must happen before a wallet signs another bill. */
@@ -24,6 +25,15 @@ export const historyLost = () =>
     "the archives have lost part of what this account has paid, so this wallet cannot tell which bills are paid, and can pay no more. " +
       "Use a device that has paid since before the loss, or ask the bank to move the money to a new account. " +
       "Check the bank's statements before you pay this bill again",
+  );
+
+/** Nothing shows that the account lacks more than `atLeast`. */
+export const bankBehind = (network: Network, atLeast: bigint) =>
+  new TallylineError(
+    "catching_up",
+    `the bank may lack some of the account's money; at least ${network.format(atLeast)} can be spent`,
+    true,
+    { atLeast },
   );
 
 /** In words that follow "waits for". */

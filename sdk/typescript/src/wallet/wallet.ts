@@ -22,7 +22,7 @@ import type { Task } from "./payer.js";
 import { type Refund, RefundTask } from "./refunds.js";
 import { Repeats } from "./repeats.js";
 import { conclude, notSignedIfLate, unknownIfUnsaved } from "./standing.js";
-import { historyLost, NotSigned, type Wait } from "./wait.js";
+import { bankBehind, historyLost, NotSigned, type Wait } from "./wait.js";
 
 export interface WalletOptions extends DriverOptions {
   /** The index of the account's bank, if the account is the key's own. */
@@ -104,7 +104,7 @@ export class Wallet {
    * Set while the balance may be too low, because at the last `balance` or refusal the bank said that it may lack money which came by this time.
    */
   get horizon(): bigint | undefined {
-    return this.#driver.horizon;
+    return this.#driver.payer.horizon;
   }
 
   /** Call it when the payer opens the screen for paying, so that `pay` finds a connection open. It never throws. */
@@ -121,12 +121,11 @@ export class Wallet {
     return soon(
       async () => {
         const atLeast = await this.#refresh(waiting);
-        const { horizon, archives } = this.#driver;
+        const [{ horizon }, { archives }] = [this.#driver.payer, this.#driver];
         if (horizon === undefined) return atLeast;
         // What a skip gave up is credited only if someone posts its receipt, so there is nothing to wait for.
         if (await haveSkipped(archives, horizon, waiting.signal)) return atLeast;
-        const message = `the bank may lack some of the account's money; at least ${this.#network.format(atLeast)} can be spent`;
-        throw new TallylineError("catching_up", message, true, { atLeast });
+        throw bankBehind(this.#network, atLeast);
       },
       waiting.signal,
       ["catching_up"],
@@ -386,12 +385,12 @@ export class Wallet {
     };
     if (!(await hasGoneBack(driver.ledger.get(id)))) return;
     // Whoever hears that a bill went back may pay it anew, so no other device must have done that already.
-    const isInformed = await driver.glance(performance.now(), signal);
+    const basis = await driver.glance(performance.now(), signal);
     for (const other of task.payments) {
       const isGone = other.id === id || (await hasGoneBack(other));
       ensure(isGone, "reference_taken", `payment ${other.id} is for the same bill, but another amount`);
     }
-    if (!isInformed) throw doubt();
+    if (!basis) throw doubt();
     const message = `payment ${id} for this bill was paid back in full, so the payee does not have the money. Nothing more was paid; if the bill is still due, give it a new reference`;
     throw new TallylineError("returned", message, false, { id });
   }

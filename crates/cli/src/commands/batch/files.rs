@@ -1,16 +1,19 @@
 //! The files that a batch reads, and its report.
 
+use std::ffi::OsStr;
 use std::fs::File;
-use std::io::{ErrorKind, Read};
+use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tallyline_paperwork::report::{self, Status};
 use tallyline_paperwork::{Batch, Faults, MAX_BYTES};
 use tallyline_protocol::Currency;
-use tallyline_service::{Clock, SystemClock, write_atomic};
+use tallyline_service::{Clock, SystemClock};
 
 use crate::exit::Usage;
+use crate::result_file::ResultFile;
 
 pub struct Files {
     pub batch: PathBuf,
@@ -18,52 +21,47 @@ pub struct Files {
     pub report: Option<PathBuf>,
 }
 
-impl Files {
-    /// Removes an earlier run's report, which would pass for this one's if this is killed or refused. Any other file stays until
-    /// the report replaces it, since it may have been named by mistake.
-    pub fn withdraw_report(&self) -> Result<()> {
-        let Some(path) = &self.report else { return Ok(()) };
-        // A pipe or a device holds no earlier report.
-        if path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir()) {
-            return Ok(());
-        }
-        // A symbolic link stays.
-        let path = &path.canonicalize().or_else(|_| std::path::absolute(path))?;
-        let folder = path.parent().map(Path::to_owned).unwrap_or_default();
-        self.check_report(path, &folder)?;
-        let mut head = Vec::new();
-        let read = File::open(path).and_then(|file| file.take(report::HEAD_BYTES).read_to_end(&mut head));
-        if read.is_ok() && report::is_report(&head) {
-            match std::fs::remove_file(path).and_then(|()| File::open(folder)?.sync_all()) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                removed => removed.with_context(|| format!("cannot remove the old {}", path.display()))?,
+/// For a run that is refused before its options are known. The parser stops at the first that is wrong, so this goes by the words.
+pub fn withdraw_named_report() {
+    let words = Vec::from_iter(std::env::args_os().skip(1));
+    let value = |option: &str| {
+        words.iter().enumerate().find_map(|(at, word)| {
+            match word.as_bytes().strip_prefix(option.as_bytes())? {
+                [] => words.get(at + 1).map(PathBuf::from),
+                [b'=', value @ ..] => Some(OsStr::from_bytes(value).into()),
+                _ => None,
             }
-        }
-        Ok(())
+        })
+    };
+    if words.first().is_some_and(|it| it == "pay") {
+        let batch = value("--batch").unwrap_or_default();
+        let files = Files { batch, directory: value("--directory"), report: value("--report") };
+        let _the_run_fails_anyway = files.withdraw_report();
     }
+}
 
-    fn check_report(&self, path: &Path, folder: &Path) -> Result<()> {
+impl Files {
+    /// Checks the report's place, and removes an earlier run's report from it.
+    pub fn withdraw_report(&self) -> Result<()> {
+        let Some(name) = &self.report else { return Ok(()) };
+        // An earlier report can be run as a batch.
         let is_input =
-            |input: &PathBuf| path.exists() && input.canonicalize().ok() == path.canonicalize().ok();
-        let is_free =
-            !self.directory.iter().chain([&self.batch]).any(is_input) && (path.is_file() || !path.exists());
+            |input: &PathBuf| name.is_file() && input.canonicalize().ok() == name.canonicalize().ok();
         ensure!(
-            is_free,
-            Usage(format!("the report cannot replace {}; give it a file of its own", path.display()))
+            !self.directory.iter().chain([&self.batch]).any(is_input),
+            Usage(format!("the report cannot replace {}; give it a file of its own", name.display()))
         );
-        tempfile::tempfile_in(folder)
-            .map_err(|error| Usage(format!("cannot write {}: {error}", path.display())))?;
-        Ok(())
+        ResultFile::claim(name)?.withdraw_report()
     }
 
     pub fn write_report(&self, batch: &Batch, statuses: &[Status], currency: &Currency) -> Result<()> {
-        let Some(path) = &self.report else { return Ok(()) };
-        let report = match path.extension().is_some_and(|it| it.eq_ignore_ascii_case("xml")) {
+        let Some(name) = &self.report else { return Ok(()) };
+        let report = match name.extension().is_some_and(|it| it.eq_ignore_ascii_case("xml")) {
             true => report::pain002(batch, statuses, currency, SystemClock.now()),
             false => report::csv(batch, statuses),
         };
-        write_atomic(path, report).with_context(|| {
-            format!("{} was not written; run the batch again, which pays nothing twice", path.display())
+        ResultFile::write_to(name, &report).with_context(|| {
+            format!("{} was not written; run the batch again, which pays nothing twice", name.display())
         })
     }
 }

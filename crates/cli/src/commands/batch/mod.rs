@@ -9,8 +9,8 @@ mod repeats;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-pub use files::Files;
+use anyhow::{Result, anyhow};
+pub use files::{Files, withdraw_named_report};
 use files::{read, refusal};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -18,9 +18,11 @@ use repeats::Guard;
 use serde_json::json;
 use tallyline_paperwork::report::Status;
 use tallyline_paperwork::{Batch, Directory, Faults, amounts};
-use tallyline_protocol::{Currency, MAX_RUN_BILLS, Network, PaymentId, Reference, Retry, Timestamp};
+use tallyline_protocol::{Currency, MAX_RUN_BILLS, Network, Reference, Retry, Timestamp};
 use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Bill, BillState, Declined, Error, Knowledge, PaymentState, Pending, Wallet};
+use tallyline_wallet::{
+    Bill, BillState, Declined, Error, Foreseen, Knowledge, PaymentState, Pending, Wallet,
+};
 
 use super::paying::{HAND_OVER, Paying, explain};
 
@@ -53,7 +55,21 @@ struct Payroll<'a> {
 }
 
 /// The payment that a row has so far, or why the wallet would decline it.
-type Known = Result<Option<(PaymentId, PaymentState)>, Declined>;
+type Known = Result<Option<Foreseen>, Declined>;
+
+/// Why a batch is not begun, or not continued.
+enum Objection {
+    /// Its rows must be mended.
+    File(Faults),
+    /// The account is frozen, say, or a bank is suspended.
+    Bank(anyhow::Error),
+    /// It needs so much, which is more than can be spent.
+    Money(u128),
+}
+
+fn with_payments(places: &[usize], known: &[Known]) -> impl Iterator<Item = (usize, Foreseen)> {
+    places.iter().zip(known).filter_map(|(&at, known)| Some((at, (*known.as_ref().ok()?)?)))
+}
 
 pub async fn run(paying: &Paying, files: Files, Options { within, total, new_since }: Options) -> Result<()> {
     files.withdraw_report()?;
@@ -84,6 +100,9 @@ pub async fn run(paying: &Paying, files: Files, Options { within, total, new_sin
     payroll.pay(paying.sending.patience_beyond(within.unwrap_or_default())).await;
     // A wallet from a backup finds an earlier run's payments only while it pays.
     let has_learned = wallet.learned() != payroll.checked_with;
+    if has_learned {
+        payroll.doubt_what_is_too_old().await;
+    }
     payroll.fail_what_went_back(|at| was_signed[at] || has_learned).await;
     let statuses = payroll.statuses;
     let written = files.write_report(&batch, &statuses, currency);
@@ -103,35 +122,26 @@ impl Payroll<'_> {
         let (wallet, batch, currency) = (self.wallet, self.batch, self.wallet.network().currency());
         // A bank that is down stops no batch that the saved allowance covers.
         let (refreshed, ()) = tokio::join!(wallet.refresh(), wallet.ask_the_time());
-        self.checked_with = wallet.learned();
-        let (balance, mut faults, mut due) = (wallet.balance(), Faults::default(), 0);
-        let (known, mut repeats) = self.foresee(&Vec::from_iter(0..batch.transfers.len())).await?;
-        for (at, (transfer, known)) in batch.transfers.iter().zip(known).enumerate() {
-            let why = known.as_ref().err().map(ToString::to_string).or_else(|| repeats.remove(&at));
-            why.inspect(|why| faults.add(format_args!("{}: {why}", batch.place(transfer))));
-            self.statuses.push(match known.unwrap_or_default() {
-                Some((id, PaymentState::Confirmed)) => Status::PaidBefore(id),
-                Some((id, _)) => Status::Pending(id),
-                None => {
-                    due += u128::from(transfer.amount.0);
-                    Status::Unknown(Error::doubt(None))
-                }
-            });
+        let mut is_checked = refreshed.as_ref().is_ok_and(|it| !it.unchecked);
+        let mut objection = self.object().await?;
+        // A refusal is not given on half of the account's history, if the archives can show the rest.
+        if objection.is_some() && !is_checked {
+            is_checked = wallet.look().await? && !wallet.is_behind();
+            if wallet.learned() != self.checked_with {
+                objection = self.object().await?;
+            }
         }
-        let available = u128::from(balance.spendable.0) + u128::from(balance.returning.0);
-        let is_checked = refreshed.as_ref().is_ok_and(|it| !it.unchecked);
-        let faults = faults.check();
-        let is_sound = faults.is_ok();
-        let error = match (faults, wallet.refusal_by_bank()) {
-            (Err(faults), _) => refusal(&files.batch, faults).into(),
-            (_, Some(refusal)) if due > 0 => refusal.into(),
-            _ if due > available => {
+        let is_sound = !matches!(objection, Some(Objection::File(_)));
+        let error = match objection {
+            None => return Ok(()),
+            Some(Objection::File(faults)) => refusal(&files.batch, faults).into(),
+            Some(Objection::Bank(error)) => error,
+            Some(Objection::Money(due)) => {
                 refreshed?;
                 let needed = amounts::readable(currency, due);
-                let short = explain(wallet.network(), wallet.shortfall(balance.spendable));
+                let short = explain(wallet.network(), wallet.shortfall(wallet.balance().spendable));
                 short.context(format!("nothing was paid, since the batch needs {needed}"))
             }
-            _ => return Ok(()),
         };
         let begun = self.statuses.iter().filter(|it| !matches!(it, Status::Unknown(_))).count();
         let earlier = if begun > 0 {
@@ -142,12 +152,63 @@ impl Payroll<'_> {
                 }
             }
             format!("{begun} of the batch's payments are final or on their way")
-        } else if is_checked || (wallet.look().await? && !wallet.is_behind()) {
+        } else if is_checked {
             return Err(error);
         } else {
             "too few archives have shown whether an earlier run paid this batch".to_owned()
         };
         Err(error.context(format!("{earlier}, so do not pay it another way. In this run")))
+    }
+
+    /// Sets each row's status by what the wallet knows now, and says why the rest cannot all be paid, if they cannot.
+    async fn object(&mut self) -> Result<Option<Objection>, Error> {
+        let (wallet, batch) = (self.wallet, self.batch);
+        self.checked_with = wallet.learned();
+        let (balance, mut faults, mut barred, mut due) =
+            (wallet.balance(), Faults::default(), Faults::default(), 0);
+        let (known, mut repeats) = self.foresee(&Vec::from_iter(0..batch.transfers.len())).await?;
+        self.statuses.clear();
+        for (at, (transfer, known)) in batch.transfers.iter().zip(known).enumerate() {
+            let place = || batch.place(transfer);
+            let repeat = repeats.remove(&at);
+            match (&known, &repeat) {
+                (Err(why @ Declined::Barred(_)), _) => barred.add(format_args!("{}: {why}", place())),
+                (Err(why), _) => faults.add(format_args!("{}: {why}", place())),
+                (Ok(_), Some(why)) => faults.add(format_args!("{}: {why}", place())),
+                (Ok(_), None) => {}
+            }
+            self.statuses.push(
+                match known.unwrap_or_default().filter(|it| repeat.is_none() || it.state.is_open()) {
+                    Some(Foreseen { id, state: PaymentState::Confirmed, .. }) => Status::PaidBefore(id),
+                    Some(Foreseen { id, .. }) => Status::Pending(id),
+                    None => {
+                        due += u128::from(transfer.amount.0);
+                        Status::Unknown(Error::doubt(None))
+                    }
+                },
+            );
+        }
+        let available = u128::from(balance.spendable.0) + u128::from(balance.returning.0);
+        Ok(match (faults.check(), barred.check(), wallet.refusal_by_bank()) {
+            (Err(faults), ..) => Some(Objection::File(faults)),
+            (_, Err(rows), _) => Some(Objection::Bank(anyhow!("some rows cannot be paid for now:\n{rows}"))),
+            (.., Some(refusal)) if due > 0 => Some(Objection::Bank(refusal.into())),
+            _ => (due > available).then_some(Objection::Money(due)),
+        })
+    }
+
+    /// A wallet that has learned more while it paid may have taken an old payment for a row's.
+    async fn doubt_what_is_too_old(&mut self) {
+        let is_dated_and_paid = |&at: &usize| {
+            self.batch.transfers[at].not_before > Timestamp::ZERO
+                && matches!(self.statuses[at], Status::Paid(_))
+        };
+        let places = Vec::from_iter((0..self.statuses.len()).filter(is_dated_and_paid));
+        let doubts = match self.look_up(&places, |at| self.bill(at).reference).await {
+            Ok(known) => self.guard.too_old(with_payments(&places, &known)),
+            Err(error) => places.iter().map(|&at| (at, error.to_string())).collect(),
+        };
+        doubts.into_iter().for_each(|(at, why)| self.statuses[at] = Status::Unknown(why));
     }
 
     /// A row whose payment has gone back is not paid. Nor is it paid anew, since its payee may have been paid another way, or may
@@ -185,13 +246,13 @@ impl Payroll<'_> {
             ProgressBar::new(unpaid.len() as u64).with_style(style.expect("the template is valid"));
         let mut runs = VecDeque::from_iter(unpaid.chunks(MAX_RUN_BILLS).map(<[_]>::to_vec));
         let (mut started, mut shown_at, mut advanced_at) = (VecDeque::new(), Instant::now(), Instant::now());
-        let (began, mut is_stuck) = (Instant::now(), false);
+        let (began, mut is_stuck, mut refused) = (Instant::now(), false, BTreeMap::new());
         loop {
             while started.len() < RUNS_AHEAD
                 && !is_stuck
                 && let Some(mut places) = runs.pop_front()
             {
-                match self.start(&mut places).await {
+                match self.start(&mut places, &mut refused).await {
                     Ok(run) => started.push_back((places, run)),
                     Err(error) => {
                         eprintln!("The rest of the batch could not be checked: {error}");
@@ -233,43 +294,49 @@ impl Payroll<'_> {
             }
         }
         progress.finish_and_clear();
-        for places in runs {
-            let bills: Vec<_> = places.iter().map(|&at| self.bill(at)).collect();
-            // If the disk has failed, they stay pending or unknown, as the check left them.
-            let standings = self.wallet.standings(&bills, began).await.unwrap_or_default();
-            for (&at, standing) in places.iter().zip(standings) {
-                self.statuses[at] = match standing {
-                    Ok(BillState::Paid(id)) => Status::Paid(id),
-                    Ok(BillState::Pending(id)) => Status::Pending(id),
-                    Ok(BillState::Unknown(rival)) => Status::Unknown(Error::doubt(rival)),
-                    Ok(BillState::Unpaid) => {
-                        Status::NotSigned("the batch stopped at an earlier payment".to_owned())
-                    }
-                    Err(declined) => status(self.wallet.network(), declined.into()),
-                };
-            }
+        let stopped = || Status::NotSigned("the batch stopped at an earlier payment".to_owned());
+        // A row that may have been paid under another name is not known to be unpaid.
+        let refused = refused.into_iter().map(|(at, why)| (at, Status::Unknown(why)));
+        let unsigned = Vec::from_iter(runs.into_iter().flatten().map(|at| (at, stopped())).chain(refused));
+        for part in unsigned.chunks(MAX_RUN_BILLS) {
+            self.conclude(part, began).await;
+        }
+    }
+
+    /// Every row that the wallet was not given ends here. It gets the status that comes with it only if the archives have shown,
+    /// `since` then, that it has no payment.
+    async fn conclude(&mut self, unsigned: &[(usize, Status)], since: Instant) {
+        let bills = Vec::from_iter(unsigned.iter().map(|&(at, _)| self.bill(at)));
+        // If the disk has failed, they stay pending or unknown, as the check left them.
+        let standings = self.wallet.standings(&bills, since).await.unwrap_or_default();
+        for ((at, if_unpaid), standing) in unsigned.iter().zip(standings) {
+            self.statuses[*at] = match standing {
+                Ok(BillState::Paid(id)) => Status::Paid(id),
+                Ok(BillState::Pending(id)) => Status::Pending(id),
+                Ok(BillState::Unknown(rival)) => Status::Unknown(Error::doubt(rival)),
+                Ok(BillState::Unpaid) => if_unpaid.clone(),
+                Err(declined) => status(self.wallet.network(), declined.into()),
+            };
         }
     }
 
     /// Starts a run. If the wallet has learned more since the file was checked, as one from a backup does, the rows are checked
-    /// again. Those that are refused now are taken out of `places`.
-    async fn start(&mut self, places: &mut Vec<usize>) -> Result<Vec<Pending>, Error> {
+    /// again. Those that are refused now are moved from `places` to `refused`.
+    async fn start(
+        &mut self,
+        places: &mut Vec<usize>,
+        refused: &mut BTreeMap<usize, String>,
+    ) -> Result<Vec<Pending>, Error> {
         let learned = self.wallet.learned();
         if learned != self.checked_with {
-            let (known, mut repeats) = self.foresee(places).await?;
-            for (at, known) in std::mem::take(places).into_iter().zip(known) {
-                match (repeats.remove(&at), known) {
-                    (None, _) => places.push(at),
-                    (Some(_), Ok(Some((id, _)))) => self.statuses[at] = Status::Pending(id),
-                    (Some(why), _) => self.statuses[at] = Status::Failed(why),
-                }
-            }
+            refused.extend(self.foresee(places).await?.1);
+            places.retain(|at| !refused.contains_key(at));
         }
         let bill = |&at: &usize| Bill { compared_with: Some(learned), ..self.bill(at) };
         Ok(self.wallet.start_all(&Vec::from_iter(places.iter().map(bill))).await)
     }
 
-    /// What the wallet knows of each of these rows, and why those that may repeat a recent payment are refused. It signs nothing.
+    /// What the wallet knows of each of these rows, and why the guard refuses some. It signs nothing.
     async fn foresee(&mut self, places: &[usize]) -> Result<(Vec<Known>, BTreeMap<usize, String>), Error> {
         let rows = &self.batch.transfers;
         let mut known = self.look_up(places, |at| self.bill(at).reference).await?;
@@ -287,10 +354,12 @@ impl Payroll<'_> {
             known[nth] = formerly;
         }
         // A row whose payment is still open is compared too, since it is signed again if that dies.
-        let is_unpaid = |it: &Known| it.as_ref().is_ok_and(|it| it.is_none_or(|(_, state)| state.is_open()));
+        let is_unpaid = |it: &Known| it.as_ref().is_ok_and(|it| it.is_none_or(|it| it.state.is_open()));
         let unpaid =
             Vec::from_iter(places.iter().zip(&known).filter(|(_, it)| is_unpaid(it)).map(|(&at, _)| at));
-        Ok((known, self.guard.refusals(&unpaid).await?))
+        let mut refusals = self.guard.refusals(&unpaid).await?;
+        refusals.extend(self.guard.too_old(with_payments(places, &known)));
+        Ok((known, refusals))
     }
 
     async fn look_up(
@@ -369,8 +438,6 @@ fn summarise(
         faults.add(format_args!("{}: {}", batch.place(transfer), status.detail()))
     });
     faults.check().map_err(|faults| {
-        anyhow::anyhow!(
-            "not every payment is final. Running the same batch again pays nothing twice.\n{faults}"
-        )
+        anyhow!("not every payment is final. Running the same batch again pays nothing twice.\n{faults}")
     })
 }

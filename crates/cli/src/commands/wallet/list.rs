@@ -63,9 +63,11 @@ pub async fn run(Args { common, direction, since, last }: Args) -> Result<()> {
     if direction != Direction::Out {
         let inquirer =
             Inquirer::new(network.clone()).showing(crate::tills::passes(&common.location, &network)?);
-        let (incoming, is_whole) = inquirer.incoming(account, since, most).await?;
-        if !is_whole {
-            eprintln!("Too few archives answered, so some of the money that came in may be missing here.");
+        let (incoming, basis) = inquirer.incoming(account, since, most).await?;
+        if basis.is_none() {
+            eprintln!(
+                "Too few archives are up to date, so some of the money that came in may be missing here."
+            );
         }
         rows.extend(incoming.into_iter().map(|(id, terms)| (id, terms, PaymentState::Confirmed)));
         rows.sort_by_key(|(_, terms, _)| terms.issued_at);

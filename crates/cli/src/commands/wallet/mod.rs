@@ -12,12 +12,12 @@ use anyhow::{Context, Result, bail};
 use common::CommonArgs;
 use serde_json::json;
 use tallyline_protocol::{BankIndex, PaymentId, ProofFile, SecretKey, Terms};
-use tallyline_service::write_atomic;
 use tallyline_wallet::{Error, Fate, Mark, Wallet, WalletOptions};
 
 use super::paying::explain;
 use super::untold::Untold;
 use crate::exit::Usage;
+use crate::result_file::ResultFile;
 use crate::wallets::RouteArgs;
 
 pub const EXAMPLES: &str = "Examples:
@@ -235,7 +235,8 @@ async fn proof(common: &CommonArgs, id: PaymentId, file: &std::path::Path, relea
         true => release_proof(&wallet, &outgoing.payment.terms).await?,
         false => wallet.fate(id).await?.proof(),
     };
-    write_atomic(file, proof.encode(network)).with_context(|| format!("cannot write {}", file.display()))?;
+    ResultFile::write_to(file, &proof.encode(network))
+        .with_context(|| format!("cannot write {}", file.display()))?;
     common.show(&wallet, &outgoing);
     Ok(())
 }
