@@ -62,6 +62,20 @@ async def two_witnesses_clocks_step(stage: Stage) -> str:
     return "`status` counts both"
 
 
+@story("D46")
+async def two_pairs_clocks_are_hours_fast(stage: Stage) -> str:
+    """Each validator agrees with its witness, and so is ready. But it takes every payment for expired."""
+    await restart_with_a_clock(stage, stage.named("witness", 0, 1) + stage.named("validator", 0, 1), 7200)
+
+    async def blames_both() -> bool:
+        done = await stage.session.command("status")
+        reasons = [it.get("reason") or "" for line in done["lines"] for it in line["nodes"][:2]]
+        return done["code"] == 1 and sum("so far ahead" in it for it in reasons) == 2
+
+    await expect(blames_both, "`status` fails, and blames both clocks", 60)
+    return "`status` fails, and blames both clocks"
+
+
 @story("D14 D17", is_in_ci=False)
 async def a_pairs_clocks_leap(stage: Stage) -> str:
     """Both go a day ahead and are corrected. The validator must go on pruning, or its disk would fill."""

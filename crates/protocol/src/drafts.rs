@@ -50,6 +50,10 @@ pub enum DraftError {
     #[error("a member of the network already has that key")]
     RepeatedKey,
     #[error(
+        "this validator has signed a draft that gives that key to another seat or bank; each needs keys of its own"
+    )]
+    PromisedKey,
+    #[error(
         "bank {0} has not joined, as far as this validator knows; a bank joins suspended, and is then resumed"
     )]
     JoinsUnsuspended(BankIndex),
@@ -104,6 +108,9 @@ impl Drafts {
             return Err(DraftError::UnprintableName);
         }
         self.check_subject(network, draft)?;
+        if self.signed.iter().any(|own| give_a_key_to_two(own, draft)) {
+            return Err(DraftError::PromisedKey);
+        }
         let highest = network.version_of(topic).max(last_other);
         if draft.version <= highest || draft.version - highest > MAX_STEP.into() {
             return Err(DraftError::Version(highest));
@@ -190,4 +197,19 @@ impl Drafts {
             self.signed.insert(draft.clone());
         }
     }
+}
+
+/// Whether two drafts give one next key to different seats or banks. A next key cannot be taken back, and its program finds its place
+/// by that key.
+fn give_a_key_to_two(one: &Amendment, other: &Amendment) -> bool {
+    let next_keys = |draft: &Amendment| match draft.subject {
+        Subject::ValidatorKey { validator, link_key, .. } => {
+            Some(((Some(validator), None), [draft.key, link_key]))
+        }
+        Subject::BankKey { bank, .. } => Some(((None, Some(bank)), [draft.key; 2])),
+        _ => None,
+    };
+    next_keys(one).zip(next_keys(other)).is_some_and(|((owner, keys), (other_owner, other_keys))| {
+        owner != other_owner && keys.iter().any(|key| other_keys.contains(key))
+    })
 }

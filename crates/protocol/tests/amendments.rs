@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{
     Amendment, AmendmentError, BankIndex, BankRefusal, Bundle, DraftError, Drafts, Network, NotAgreed,
-    Offset, SignedAmendment, SignedDraft, Subject, Timestamp, ValidatorIndex,
+    Offset, SignedAmendment, SignedDraft, Subject, Term, Timestamp, ValidatorIndex,
 };
 
 const FOUNDER: BankIndex = BankIndex(0);
@@ -193,4 +193,33 @@ fn consents_lapse_but_leave_the_last_signer_time_to_show_the_others() {
     assert_eq!(draft.add_signature(network, draft.consents[1].by), forged);
     draft.consents[1].until = until + second;
     assert_eq!(draft.check(network), forged);
+}
+
+#[test]
+fn a_validator_signs_one_new_key_for_only_one_seat_or_bank() {
+    let sample = Sample::new(1, 6);
+    let (network, [new, link, other]) = (&sample.network, [0, 1, 2].map(|it| key(1, "new", it).public()));
+    let seat = |index, keys| Amendment::of_next_keys(network, ValidatorIndex(index), keys, None);
+    let bank = |index, term, key| {
+        let (bank, old_until) = (BankIndex(index), Sample::EPOCH);
+        Amendment::of_key(
+            network,
+            Subject::BankKey { bank, term: Term(term), replaces: Term::FIRST, old_until },
+            key,
+        )
+    };
+    let refused = Err(DraftError::PromisedKey);
+    for (first, second, expected) in [
+        (seat(4, [new, link]), seat(2, [new, other]), refused),
+        (seat(4, [new, link]), seat(2, [other, link]), refused),
+        (seat(4, [new, link]), bank(0, 1, new), refused),
+        (bank(0, 1, new), seat(2, [new, link]), refused),
+        (bank(0, 1, new), bank(1, 1, new), refused),
+        (bank(0, 1, new), bank(0, 2, new), Ok(())),
+        (bank(0, 1, new), seat(2, [other, link]), Ok(())),
+    ] {
+        let mut drafts = Drafts::default();
+        drafts.record(network, &first).unwrap();
+        assert_eq!(drafts.record(network, &second), expected, "{first:?} and then {second:?}");
+    }
 }

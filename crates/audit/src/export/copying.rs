@@ -118,6 +118,7 @@ impl<'a> Extension<'a> {
         strand.flaw = Some(Fault::Missing.at(validator, strand.next()));
         let (mut failed, mut stood_in_for, mut was_slow) = (Vec::new(), None, false);
         let (mut is_whole, mut has_ended) = (false, false);
+        let mut beginning_later = Vec::new();
         for (at, &source) in self.sources.iter().enumerate() {
             if strand.left_out == Some(at) {
                 continue;
@@ -140,6 +141,7 @@ impl<'a> Extension<'a> {
                 // Where a copy ends says nothing of the log, so it must not hide the rest from the sources that have it.
                 let is_present = strand.head.is_some_and(|head| head.header.timestamp >= self.export.present);
                 if is_to_cut || (last.is_first_hand() && is_present) {
+                    beginning_later.clear();
                     break;
                 }
                 continue;
@@ -148,6 +150,9 @@ impl<'a> Extension<'a> {
                 strand.go_back_to(taken_up_at);
             }
             failed.push(at);
+            if matches!(flaw.fault, Fault::BeforeStart | Fault::Pruned | Fault::Missing) {
+                beginning_later.push((source, strand.next()));
+            }
             was_slow |= flaw.fault == Fault::TooSlow;
             let has_more = flaw.fault == Fault::Pruned || (flaw.fault == Fault::TooSlow && failed.len() == 1);
             stood_in_for = stood_in_for.or(has_more.then_some(source));
@@ -161,6 +166,9 @@ impl<'a> Extension<'a> {
             }
         }
         is_whole |= has_ended;
+        if is_whole && !is_to_cut {
+            self.go_on_from(beginning_later, strand, (stragglers, pace))?;
+        }
         if is_whole {
             strand.flaw.take_if(|flaw| flaw.evidence().is_none() && flaw.fault != Fault::TooLong);
         }
@@ -168,6 +176,31 @@ impl<'a> Extension<'a> {
         let sound = (0..self.sources.len()).filter(|at| !failed.contains(at));
         strand.sources = sound.chain(failed.iter().copied()).map(|at| self.sources[at]).collect();
         Ok(was_slow && !is_whole)
+    }
+
+    /// A source has ended, which says nothing of the log. So those that lacked an earlier record, each given with that record's number,
+    /// are asked again whenever the strand has grown, in case they have what follows.
+    fn go_on_from(
+        &self,
+        mut sources: Vec<(&dyn Source, Sequence)>,
+        strand: &mut Strand<'a>,
+        (stragglers, pace): (&Stragglers, Duration),
+    ) -> Result<(), Error> {
+        while let Some(at) = sources.iter().position(|&(_, lacked)| lacked < strand.next()) {
+            let (source, before) = (sources[at].0, strand.next());
+            let flaw = self.copy_from(&Paced(&Hurried(source, stragglers), pace), strand, None)?;
+            // One that has given something has had its turn, or a live source would be followed for ever.
+            if strand.next() > before {
+                sources.remove(at);
+            } else {
+                sources[at].1 = before;
+            }
+            if flaw.as_ref().is_some_and(|it| it.evidence().is_some() || it.fault == Fault::TooLong) {
+                strand.flaw = flaw;
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Goes on from the lowest record that any source offers, if the operator allows it and every source says that it

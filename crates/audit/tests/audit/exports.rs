@@ -84,6 +84,19 @@ impl Source for Dripping<'_> {
     }
 }
 
+/// The same as a [`Part`], but it says so as the export of a period does.
+struct OnePeriod<'a>(Part<'a>);
+
+impl Source for OnePeriod<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        self.0.records(validator, from).map_err(|_| Fault::BeforeStart)
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        self.0.bodies(wanted)
+    }
+}
+
 /// A source that has only these records of each log, and every body.
 struct Part<'a>(&'a Transcript, std::ops::Range<u64>);
 
@@ -393,12 +406,15 @@ fn a_cut_is_fetched_from_whoever_has_its_side_of_a_fork() {
 fn sources_that_each_have_a_part_of_the_log_give_all_of_it() {
     let transcript = Transcript::busy(30);
     let (network, cut) = (transcript.network(), transcript.cut());
-    let parts = [20..u64::MAX, 8..22, 0..10].map(|held| Part(&transcript, held));
+    let held = [20..u64::MAX, 8..22, 0..10];
+    let pruned = held.clone().map(|held| Part(&transcript, held));
+    let periods = held.map(|held| OnePeriod(Part(&transcript, held)));
+    let kinds =
+        [pruned.each_ref().map(|it| it as &dyn Source), periods.each_ref().map(|it| it as &dyn Source)];
     let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
-    // Without a cut, the first source says where the log ends.
-    let goals = orders.map(|order| (order, Goal::Cut(&cut))).into_iter();
-    for (order, goal) in goals.chain([(orders[0], Goal::Newest), (orders[1], Goal::Newest)]) {
-        let (folder, sources) = (tempdir().unwrap(), order.map(|at| &parts[at] as &dyn Source));
+    let goals = orders.into_iter().flat_map(|order| [(order, Goal::Cut(&cut)), (order, Goal::Newest)]);
+    for ((order, goal), parts) in goals.flat_map(|it| kinds.map(|parts| (it, parts))) {
+        let (folder, sources) = (tempdir().unwrap(), order.map(|at| parts[at]));
         assert_eq!(extend(network, folder.path(), &sources, goal).unwrap(), [], "{order:?}");
         assert_eq!(audit(network, folder.path()).unwrap(), transcript.audit(), "{order:?}");
     }

@@ -197,8 +197,12 @@ async fn ask_validator(
         now.since(header.timestamp) <= MAX_ISSUED_AHEAD,
         "its clock is so far behind that it refuses payments"
     );
+    ensure!(
+        header.timestamp.since(now) <= MAX_ISSUED_AHEAD,
+        "its clock is so far ahead that it takes payments for expired"
+    );
     // One that doubts its clock declares gaps, and its votes are good if its time is right after all.
-    row.serving = !ready && header.gap.is_some() && header.timestamp.since(now) <= MAX_ISSUED_AHEAD;
+    row.serving = !ready && header.gap.is_some();
     Ok(())
 }
 

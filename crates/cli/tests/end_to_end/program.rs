@@ -82,17 +82,19 @@ impl Background {
         self.wait()
     }
 
-    /// Its JSON lines. The iterator panics if they do not end within [`PATIENCE`].
+    /// Its JSON lines. The iterator panics once it has been read for [`PATIENCE`]. A test's other work between two reads does not count.
     pub fn events(&mut self) -> impl Iterator<Item = Value> {
         let (sender, lines) = mpsc::channel();
         let stdout = BufReader::new(self.0.stdout.take().unwrap());
         std::thread::spawn(move || {
             stdout.lines().map_while(Result::ok).try_for_each(|line| sender.send(line))
         });
-        let deadline = Instant::now() + PATIENCE;
+        let mut left = PATIENCE;
         std::iter::repeat_with(move || {
-            let left = deadline.checked_duration_since(Instant::now()).expect("the event comes in time");
-            serde_json::from_str(&lines.recv_timeout(left).expect("the event comes")).unwrap()
+            let began = Instant::now();
+            let line = lines.recv_timeout(left).expect("the event comes");
+            left = left.checked_sub(began.elapsed()).expect("the event comes in time");
+            serde_json::from_str(&line).unwrap()
         })
     }
 }
