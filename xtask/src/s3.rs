@@ -48,10 +48,13 @@ pub fn test() -> Result<()> {
         ensure!(is_starting, "SeaweedFS did not start:\n{}", std::fs::read_to_string(&log)?);
         std::thread::sleep(Duration::from_millis(200));
     }
-    // The last two put things in the place of a folder's files.
-    for tests in ["cold", "archive -- cold:: --skip storage_that_hangs --skip no_period_leaves"] {
+    // Those that are skipped use a folder whatever they are told.
+    let skipped =
+        "storage_that_hangs no_period_leaves gives_an_error new_place short_file storage_that_it_names";
+    let archive = format!("archive -- cold:: --skip {}", skipped.replace(' ', " --skip "));
+    for tests in ["cold", &archive] {
         let mut test = command(&format!("cargo test --workspace --test {tests}"));
-        test.envs(keys).env("AWS_ENDPOINT", &endpoint).env("AWS_ALLOW_HTTP", "true").env("NO_PROXY", &ip);
+        test.envs(keys).env("AWS_ENDPOINT", &endpoint).env("NO_PROXY", &ip);
         run(test.env("COLD_PLACE", "s3://tests/cold"))?;
     }
     Ok(())

@@ -16,7 +16,6 @@ use tallyline_protocol::{Network, Sequence, ValidatorIndex};
 use tallyline_store::{DataFolder, FolderLock};
 use tokio::sync::watch;
 
-use crate::Config;
 use crate::address::Address;
 use crate::cold::Cold;
 use crate::disk::summary::Summary;
@@ -24,6 +23,7 @@ use crate::disk::{Index, Journal};
 use crate::error::{Error, Result};
 use crate::newest_seals::{self, NewestSeals};
 use crate::writer::{Remainder, Sizes, Stall, Writer};
+use crate::{Config, origin};
 
 /// What a running archive has learnt that the next opening of its folder must act on.
 #[derive(Default)]
@@ -42,7 +42,10 @@ pub(crate) fn open(
     plan: &SalvagePlan,
     seals: &watch::Sender<NewestSeals>,
 ) -> Result<(Writer, Vec<Stall>)> {
-    open_on(&|path| cold.open_journal(path), network, (config, cold), plan, seals)
+    let open = |path: &Path| {
+        if path.ends_with("journal") { cold.open_journal(path) } else { cold.open_old_journal(path) }
+    };
+    open_on(&open, network, (config, cold), plan, seals)
 }
 
 /// Opens the journal in a folder.
@@ -66,6 +69,10 @@ fn open_on(
     if !journal.try_exists()? {
         cold.restore_journal(&journal)?;
     }
+    if origin::is_a_copy(&journal)? {
+        tracing::warn!("the journal is a copy, so it may lack what the other archives have");
+        Journal::mark_refilling(&journal)?;
+    }
     let has_index = index.try_exists()?;
     let find_seals = |journal: &Journal, indexed: &Summary| {
         // A journal that has been set aside may have newer ones.
@@ -86,6 +93,7 @@ fn open_on(
         }
         opened => opened,
     }?;
+    origin::mark(&journal)?;
     *plan.keys_known.lock() = None;
     let mut stalls = Vec::new();
     for number in numbered(data, "damaged")? {

@@ -37,6 +37,7 @@ mod links;
 mod metrics;
 mod newest_seals;
 mod node;
+mod origin;
 mod peer;
 mod query;
 mod recall;

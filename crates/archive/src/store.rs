@@ -147,8 +147,12 @@ impl Store {
                 "it answers questions, but has yet to copy the receipts of {}; {ADVICE}",
                 awaited.join(", ")
             ))
+        } else if self.recall.read().may_lack_archives {
+            Some("it answers questions, but too few validators have told it which archives there are; replace no other disk".to_owned())
         } else {
+            let is_damaged = !self.journal.damage.lock().is_empty();
             self.why_cold_is_not_whole()
+                .or(is_damaged.then_some("part of its journal is damaged, and has yet to be mended"))
                 .map(|why| format!("it answers questions, but {why}; replace no other disk"))
         }
     }

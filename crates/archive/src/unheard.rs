@@ -23,6 +23,8 @@ pub(crate) struct Recall {
     pub has_quorum: bool,
     /// Whether it has since asked the other nodes for amendments, which may list more archives.
     pub has_asked_for_amendments: bool,
+    /// Whether there may be an archive that it has not heard of, since too few validators have given all their amendments.
+    pub may_lack_archives: bool,
     /// Whether the archive may call itself ready.
     pub may_answer: bool,
     /// The names of the archives whose receipts it has yet to copy and make durable.

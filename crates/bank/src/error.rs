@@ -49,16 +49,26 @@ pub enum Error {
     BooksAhead,
     #[error("the journal, in `mirror` and in the `orders` folder of `data`, cannot be used: {0}")]
     Journal(MirrorError),
-    #[error(
-        "the bank's disks are empty, and its `backup` cannot be used: {0}; to read its whole history from the archives instead, start it without `backup`"
-    )]
-    Backup(std::io::Error),
     #[error("the bank's disk cannot be trusted: {0}")]
     Inconsistent(&'static str),
     #[error("cannot make an HTTP client: {0}")]
     Client(#[from] CallError),
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Whether it only says that the bank was stopped while it waited for its backup.
+    pub(crate) fn is_given_up(&self) -> bool {
+        let error = match self {
+            Self::Io(error) | Self::Journal(MirrorError::Disk(tallyline_store::Error::Io(error))) => {
+                Some(error)
+            }
+            Self::Books(TablesError::Disk(error)) => error.downcast_ref(),
+            _ => None,
+        };
+        error.is_some_and(|error| error.kind() == tallyline_cold::GIVEN_UP)
+    }
 }
 
 impl From<MirrorError> for Error {

@@ -100,35 +100,49 @@ impl Drop for Chores {
 /// Runs the bank until `shutdown`, until its disk fails, or until a later process starts with its key.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     loop {
-        let how = match serve(config.clone(), shutdown.clone()).await {
-            Err(Error::DamagedBooks(how)) => how,
-            outcome => return outcome,
+        let error = match serve(config.clone(), shutdown.child()).await {
+            Err(error) if !(error.is_given_up() && shutdown.is_triggered()) => error,
+            _ => return Ok(()),
         };
+        if !matches!(error, Error::DamagedBooks(_)) && !backup::may_have_caused(&config, &error) {
+            return Err(error);
+        }
         if shutdown.until(tokio::time::sleep(BEFORE_REBUILDING)).await.is_none() {
             return Ok(());
         }
         let (settings, stop) = (config.clone(), shutdown.clone());
-        let checked =
-            spawn_blocking(move || check_journal(&settings, &stop)).await.map_err(io::Error::other)?;
+        let mended = spawn_blocking(move || mend(&settings, error, &stop)).await.map_err(io::Error::other)?;
         if shutdown.is_triggered() {
             return Ok(());
         }
-        if let Err(why) = checked {
-            return Err(Error::IrreplaceableBooks(how, Box::new(why)));
-        }
-        tracing::error!(how, "the books are damaged, and will be rebuilt from the journal; replace the disk");
-        let aside = config.data.join(DAMAGED_BOOKS);
-        if aside.try_exists()? {
-            tokio::fs::remove_dir_all(&aside).await?;
-        }
-        tokio::fs::rename(config.books(), &aside).await.map_err(|error| ConfigError::new(&aside, error))?;
+        mended?;
     }
 }
 
-/// Reads every entry that a rebuild needs. It gives up at `shutdown`.
-fn check_journal(config: &Config, shutdown: &Shutdown) -> Result<()> {
+/// Sets aside whatever has stopped the bank, if the next start can get that again from elsewhere.
+fn mend(config: &Config, mut error: Error, shutdown: &Shutdown) -> Result<()> {
     let Some((network, _, index)) = start::identify(config, shutdown)? else { return Ok(()) };
-    Journal::open(config.journal_folders(), (network.id(), index))?.reader().check_whole(shutdown)
+    let owner = (network.id(), index);
+    if let Error::DamagedBooks(how) = error {
+        // A rebuild needs every entry.
+        let checked = Journal::open_until(config.journal_folders(), owner, shutdown)
+            .and_then(|journal| journal.reader().check_whole(shutdown));
+        error = match checked {
+            _ if shutdown.is_triggered() => return Ok(()),
+            Ok(()) => return set_the_books_aside(config, &how),
+            Err(why) => Error::IrreplaceableBooks(how, Box::new(why)),
+        };
+    }
+    if backup::may_have_caused(config, &error) { backup::give_up(config, owner, &error) } else { Err(error) }
+}
+
+fn set_the_books_aside(config: &Config, how: &str) -> Result<()> {
+    tracing::error!(how, "the books are damaged, and will be rebuilt from the journal; replace the disk");
+    let aside = config.data.join(DAMAGED_BOOKS);
+    if aside.try_exists()? {
+        std::fs::remove_dir_all(&aside)?;
+    }
+    Ok(std::fs::rename(config.books(), &aside).map_err(|error| ConfigError::new(&aside, error))?)
 }
 
 async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
@@ -174,9 +188,11 @@ async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
     let routes = api::router(bank.clone(), follower, http, tokens, shelf, &mut tasks).merge(monitor.router());
     // If the writer stops, so does the sender.
     let outcome = tokio::select! {
-        served = server.serve(routes, shutdown) => served.map_err(Error::from),
+        served = server.serve(routes, shutdown.clone()) => served.map_err(Error::from),
         Some(Ok(Err(error))) = tasks.join_next() => Err(error),
     };
+    // Nobody goes on waiting for the backup.
+    shutdown.trigger();
     tasks.shutdown().await;
     chores.stop().await;
     bank.stop();

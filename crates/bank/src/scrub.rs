@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyline_service::{Clock, Monitor, SystemClock};
+use tallyline_store::Whereabouts::{Elsewhere, Unusable};
 use tallyline_store::{MirrorError, Scan};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -17,11 +18,14 @@ use crate::bank::Bank;
 /// After each pair of files it rests this many times as long as they took, so it uses a twentieth of the disks' time.
 const REST: u32 = 19;
 const BETWEEN_SCANS: Duration = Duration::from_secs(60);
+const WHILE_RESTORING: Duration = Duration::from_secs(5);
 
 /// What was made of a pair of the journal's files.
 enum Condition {
     Whole,
     Repaired,
+    /// A copy has yet to come from the backup.
+    Awaited,
     /// Neither copy is known to have this record.
     Lost(u64),
 }
@@ -34,12 +38,13 @@ pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error>
     let lost = monitor.gauge("bank_lost_files", "Files of the journal that are damaged in both copies");
     let scrubbed = monitor.gauge("bank_scrubbed_seconds", "When the whole journal was last checked");
     loop {
-        let (mut scan, mut lost_files) = (Scan::default(), 0);
+        let (mut scan, mut lost_files, mut has_read_all) = (Scan::default(), 0, true);
         loop {
             let began = Instant::now();
             let Some((condition, rest)) = scrub(&bank, scan).await? else { break };
             match condition {
                 Condition::Whole => {}
+                Condition::Awaited => has_read_all = false,
                 Condition::Repaired => _ = repaired.inc(),
                 // Carry on: the books still show what the lost record said, and stopping would bring nothing back.
                 Condition::Lost(record) => {
@@ -55,8 +60,10 @@ pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error>
             sleep(began.elapsed() * REST).await;
         }
         lost.set(lost_files);
-        scrubbed.set((SystemClock.now().0 / 1_000_000) as i64);
-        sleep(BETWEEN_SCANS).await;
+        if has_read_all {
+            scrubbed.set((SystemClock.now().0 / 1_000_000) as i64);
+        }
+        sleep(if has_read_all { BETWEEN_SCANS } else { WHILE_RESTORING }).await;
     }
 }
 
@@ -68,6 +75,11 @@ async fn scrub(bank: &Bank, mut scan: Scan) -> Result<Option<(Condition, Scan)>,
     }
     let next = bank.with(move |writer| Ok(writer.journal.next_pair(&mut scan).map(|pair| (pair, scan))));
     let Some((pair, scan)) = next.await? else { return Ok(None) };
+    match pair.whereabouts() {
+        [Elsewhere, _] | [_, Elsewhere] => return Ok(Some((Condition::Awaited, scan))),
+        [Unusable, Unusable] => return Ok(Some((Condition::Lost(pair.first()), scan))),
+        _ => {}
+    }
     let (is_whole, pair) =
         spawn_blocking(move || (pair.is_whole(), pair)).await.map_err(std::io::Error::other)?;
     if is_whole? {

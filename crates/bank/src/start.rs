@@ -33,7 +33,7 @@ pub fn open(config: &Config, monitor: &Monitor, shutdown: &Shutdown) -> Result<O
     DataFolder::Bank.claim(&config.data)?;
     let (owner, directory) = ((network.id(), index), Arc::new(Directory::default()));
     let Some(journal) = backup::open_journal(config, owner, &key, shutdown)? else { return Ok(None) };
-    let database = Database::open(&config.books(), owner, directory.clone())?;
+    let database = Database::open(&config.books(), owner, directory.clone(), shutdown)?;
     let mut books = Books::open(database, network.quorum(), index)?;
     if !writer::replay(&mut books, &journal, &directory, shutdown)? {
         return Ok(None);

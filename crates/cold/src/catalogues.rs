@@ -3,14 +3,18 @@
 use std::collections::BTreeSet;
 use std::io;
 
+use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sha2::Sha256;
 
+use crate::objects::WHOLE;
 use crate::{ColdStore, Hash, Object, PIECES};
 
-const CATALOGUES: &str = "catalogues";
+pub(crate) const CATALOGUES: &str = "catalogues";
+/// The folder of the catalogues that name something which no newer one has. Only the operator removes those.
+const EARLIER: &str = "earlier";
 
 /// One owner's catalogues.
 pub struct Catalogues {
@@ -33,13 +37,15 @@ impl Catalogues {
         Ok(all)
     }
 
-    /// A catalogue, unless it is damaged or another key wrote it.
+    /// A catalogue, unless it cannot be used or another key wrote it.
     pub fn read<T: DeserializeOwned>(&self, object: &Object) -> io::Result<Option<T>> {
-        let bytes = self.store.get(&path_of(object))?;
-        let whole = bytes.split_first_chunk::<32>();
-        let whole =
-            whole.filter(|(tag, rest)| self.mac.clone().chain_update(rest).verify_slice(*tag).is_ok());
-        Ok(whole.and_then(|(_, rest)| postcard::from_bytes(rest).ok()))
+        Ok(self.store.read(&path_of(object), WHOLE)?.and_then(|bytes| self.decode(&bytes)))
+    }
+
+    fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Option<T> {
+        let (tag, rest) = bytes.split_first_chunk::<32>()?;
+        self.mac.clone().chain_update(rest).verify_slice(tag).ok()?;
+        postcard::from_bytes(rest).ok()
     }
 
     /// Adds a catalogue, whose pieces must have been stored.
@@ -48,33 +54,59 @@ impl Catalogues {
         let name = name_of(last.map_or(0, |it| it.saturating_add(1)));
         let bytes = postcard::to_stdvec(catalogue).map_err(io::Error::other)?;
         let tag = self.mac.clone().chain_update(&bytes).finalize().into_bytes();
-        self.store.put(&format!("{CATALOGUES}/{name}"), [&tag[..], &bytes].concat())
+        self.put(&format!("{CATALOGUES}/{name}"), [&tag[..], &bytes].concat().into())
     }
 
-    /// Copies a catalogue to the folder `earlier`, from which nothing is removed.
+    /// Copies a catalogue to the folder `earlier`.
     pub fn set_aside(&self, object: &Object) -> io::Result<()> {
-        self.store.put(&format!("earlier/{}", object.name), self.store.get(&path_of(object))?)
+        self.put(&format!("{EARLIER}/{}", object.name), self.store.get(&path_of(object))?)
     }
 
-    /// Removes all but the newest so many catalogues, and the pieces that are neither `named` nor in those. A piece that was written
-    /// since the oldest of them stays, since another process of the owner may be about to name it.
+    fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.store.put(name, bytes.clone())?;
+        let is_there = self.store.get(name)? == bytes;
+        is_there.then_some(()).ok_or_else(|| io::Error::other(format!("{name} does not read back")))
+    }
+
+    /// Removes the catalogues before the newest so many that read back, but sets aside any that the newest does not `supersede`.
+    /// Then it removes the pieces that are neither `named` nor in a catalogue. A piece that was written since the oldest of the kept
+    /// ones stays, since another process of the owner may be about to name it.
     pub fn keep_newest<T: DeserializeOwned>(
         &self,
         count: usize,
         mut named: BTreeSet<Hash>,
         pieces_of: impl Fn(&T) -> BTreeSet<Hash>,
+        supersedes: impl Fn(&T) -> bool,
     ) -> io::Result<()> {
-        let all = self.list()?;
-        let Some((old, kept)) = all.len().checked_sub(count).map(|at| all.split_at(at)) else {
-            return Ok(());
-        };
-        for object in kept {
-            named.extend(self.read(object)?.iter().flat_map(&pieces_of));
+        let (mut kept, mut knows_all) = (Vec::new(), true);
+        for object in self.list()?.iter().rev() {
+            // One that gives no bytes may give them later, so it stays. One with wrong bytes is of no use to anybody.
+            let Some(bytes) = self.store.read(&path_of(object), WHOLE)? else {
+                knows_all &= kept.len() == count;
+                continue;
+            };
+            let catalogue = self.decode(&bytes);
+            if kept.len() < count {
+                named.extend(catalogue.iter().flat_map(&pieces_of));
+                kept.extend(catalogue.map(|_| object.written_at));
+                continue;
+            }
+            if catalogue.is_some_and(|it| !supersedes(&it)) {
+                tracing::warn!(
+                    object.name,
+                    "a catalogue has what no newer one has, and is kept in `earlier`"
+                );
+                self.set_aside(object)?;
+            }
+            self.store.delete(&path_of(object))?;
         }
-        old.iter().try_for_each(|it| self.store.delete(&path_of(it)))?;
+        let Some(&oldest) = kept.last().filter(|_| knows_all && kept.len() == count) else { return Ok(()) };
+        for object in self.store.list(EARLIER)? {
+            let bytes = self.store.get(&format!("{EARLIER}/{}", object.name))?;
+            named.extend(self.decode(&bytes).iter().flat_map(&pieces_of));
+        }
         let is_spare = |it: &&Object| {
-            it.written_at < kept[0].written_at
-                && Hash::parse(&it.name).is_some_and(|hash| !named.contains(&hash))
+            it.written_at < oldest && Hash::parse(&it.name).is_some_and(|hash| !named.contains(&hash))
         };
         let pieces = self.store.list(PIECES)?;
         pieces.iter().filter(is_spare).try_for_each(|it| self.store.delete(&format!("{PIECES}/{}", it.name)))

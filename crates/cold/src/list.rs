@@ -36,6 +36,15 @@ pub fn is_list_whole(folder: &Path) -> io::Result<bool> {
     Ok(is_cold(folder) && decode(&fs::read(folder.join(LIST))?).is_some())
 }
 
+/// The files that a folder's list names.
+pub fn listed(folder: &Path) -> io::Result<Files> {
+    match read(folder) {
+        // The last of them has just been fetched.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Files::new()),
+        list => Ok(list?.map(|it| it.files).unwrap_or_default()),
+    }
+}
+
 /// Makes a folder that is not in use stand for these files, all at once, in place of any of the same names.
 pub fn lay_out(folder: &Path, store: &ColdStore, files: &Files) -> io::Result<()> {
     let local = RealDisk::open(folder)?;
@@ -70,7 +79,7 @@ pub(crate) fn write(folder: &Path, store: &ColdStore, files: &Files) -> io::Resu
     if files.is_empty() {
         return forget(folder);
     }
-    let list = postcard::to_stdvec(&(&store.place, &store.prefix, files)).map_err(io::Error::other)?;
+    let list = postcard::to_stdvec(&(&store.path, &store.prefix, files)).map_err(io::Error::other)?;
     let mut file = unfinished_in(folder)?;
     file.write_all(&[&Sha256::digest(&list)[..], &list].concat())?;
     file.as_file().sync_all()?;

@@ -1,39 +1,45 @@
-//! Named objects in a folder or a bucket. Every call blocks, and may be made from any thread.
+//! Named objects in a folder or a bucket. Every call blocks, ends once the place falls silent, and may be made from any thread.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock, OnceLock, mpsc};
-use std::time::{Duration, SystemTime};
+use std::sync::{Arc, LazyLock, mpsc};
+use std::time::SystemTime;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
-use object_store::path::Path as Key;
-use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::runtime::{Builder, Runtime};
+use tokio::task::spawn_blocking;
 
-use crate::waiting::{self, Stop};
+use crate::bucket::Bucket;
+use crate::catalogues::CATALOGUES;
+use crate::folder::Folder;
+use crate::waiting::{self, Pulse, Stop};
+use crate::{GIVEN_UP, PIECES};
 
 const S3: &str = "s3://";
-/// How long a read waits for its answer, and a listing for each page. A read gets a second more for each megabyte.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const WHOLE: Range<u64> = 0..u64::MAX;
+/// So many objects of each kind are tried, to learn whether the place gives any.
+const PROBES: usize = 3;
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_multi_thread().worker_threads(2).thread_name("cold").enable_all().build();
     runtime.expect("a thread can be started")
 });
 
-/// One place in cold storage.
+/// One owner's part of a place in cold storage.
 #[derive(Clone)]
 pub struct ColdStore {
-    pub(crate) place: PathBuf,
+    pub(crate) path: PathBuf,
     /// The folder within that place.
     pub(crate) prefix: String,
     pub(crate) stop: Option<Stop>,
-    bucket: Arc<OnceLock<Arc<dyn ObjectStore>>>,
+    place: Place,
+}
+
+#[derive(Clone)]
+enum Place {
+    Folder(Arc<Folder>),
+    Bucket(Arc<Bucket>),
 }
 
 /// What a listing says of an object.
@@ -51,23 +57,26 @@ pub fn is_a_bucket(place: &Path) -> bool {
     place.to_string_lossy().starts_with(S3)
 }
 
-fn failure(error: object_store::Error) -> io::Error {
-    match error {
-        object_store::Error::NotFound { .. } => io::Error::new(io::ErrorKind::NotFound, error),
-        _ => io::Error::other(error),
-    }
-}
-
-async fn in_time<T>(bytes: u64, answer: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
-    let answer = tokio::time::timeout(ANSWER_TIMEOUT + Duration::from_micros(bytes), answer).await;
-    answer.map_err(|_| waiting::no_answer())?.map_err(failure)
-}
-
 impl ColdStore {
     /// The objects under `prefix` in a folder that exists, or in a bucket. The `AWS_` environment variables say how to reach that.
-    /// Nothing is asked of the place until it is used.
-    pub fn new(place: PathBuf, prefix: String) -> Self {
-        Self { place, prefix, stop: None, bucket: Arc::default() }
+    /// Nothing is asked of the place until it is used. The prefix begins with its network's id and a hyphen.
+    pub fn new(path: PathBuf, prefix: String) -> Self {
+        let network = prefix.split_inclusive('-').next().unwrap_or(&prefix);
+        let place = match path.to_string_lossy().strip_prefix(S3) {
+            Some(name) => Place::Bucket(Arc::new(Bucket::new(name))),
+            None => Place::Folder(Arc::new(Folder::new(path.clone(), network))),
+        };
+        Self { path, prefix, stop: None, place }
+    }
+
+    /// The objects under another prefix in the very same place.
+    pub fn beside(&self, prefix: String) -> Self {
+        Self { prefix, ..self.clone() }
+    }
+
+    /// The folder or the bucket.
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     /// Makes every call give up once `stop` is true. Until then a [disk](crate::TieredDisk) that reads from here waits out an outage,
@@ -78,21 +87,28 @@ impl ColdStore {
 
     /// Makes or replaces an object, whole and durably.
     pub fn put(&self, name: &str, bytes: impl Into<Bytes>) -> io::Result<()> {
-        let payload = bytes.into().into();
-        self.call(name, |store, key| async move { store.put(&key, payload).await.map(drop).map_err(failure) })
+        let bytes = bytes.into();
+        self.call(name, |place, key, pulse| async move {
+            match place {
+                Place::Folder(it) => spawn_blocking(move || it.put(&key, &bytes, &pulse)).await?,
+                Place::Bucket(it) => it.put(&key, bytes, &pulse).await,
+            }
+        })
     }
 
     /// A whole object.
     pub fn get(&self, name: &str) -> io::Result<Bytes> {
-        self.call(name, |store, key| async move {
-            let object = in_time(0, store.get(&key)).await?;
-            in_time(object.meta.size, object.bytes()).await
-        })
+        self.get_range(name, WHOLE)
     }
 
-    /// Removes an object.
+    /// Removes an object, if it is there.
     pub fn delete(&self, name: &str) -> io::Result<()> {
-        self.call(name, |store, key| async move { store.delete(&key).await.map_err(failure) })
+        self.call(name, |place, key, pulse| async move {
+            match place {
+                Place::Folder(it) => spawn_blocking(move || it.delete(&key, &pulse)).await?,
+                Place::Bucket(it) => it.delete(&key).await,
+            }
+        })
     }
 
     /// The objects in a folder, sorted by name.
@@ -102,83 +118,91 @@ impl ColdStore {
         Ok(objects)
     }
 
-    /// Fails if the place is an empty folder. Nothing but a file in it tells new storage from a mount point whose volume is away.
-    pub fn check_mounted(&self) -> io::Result<()> {
-        const EMPTY: &str = "the folder is empty, like one whose volume is not mounted; if it is the right place, put any file in it";
-        if is_a_bucket(&self.place) {
-            return Ok(());
+    /// Fails if the place is out of reach, or lists objects and gives none of them.
+    pub fn check_readable(&self) -> io::Result<()> {
+        self.probe("").map(drop)
+    }
+
+    /// Unchecked bytes of an object, or `None` if this copy cannot be used though the place gives others. Whether it is missing,
+    /// fails or hangs makes no difference, since storage with checksums of its own does any of those for rot. An error is an outage.
+    pub(crate) fn read(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        // The second try comes between two signs of life, so that the end of an outage does not pass for damage.
+        for _ in 0..2 {
+            let error = match self.get_range(name, range.clone()) {
+                Ok(bytes) => return Ok(Some(bytes)),
+                Err(error) => error,
+            };
+            // Whoever is in a hurry has not waited long enough to blame the object.
+            if error.kind() == GIVEN_UP || (waiting::is_in_a_hurry() && error.kind() != ErrorKind::NotFound) {
+                return Err(error);
+            }
+            if !self.probe(name)? {
+                let (place, prefix) = (self.path.display(), &self.prefix);
+                return Err(io::Error::other(format!(
+                    "{place} has nothing under {prefix}; is it the right place?"
+                )));
+            }
+            tracing::debug!(name, %error, "an object in cold storage does not read");
         }
-        let place = self.place.clone();
-        let look = move || place.read_dir()?.next().ok_or_else(|| io::Error::other(EMPTY))?.map(drop);
-        self.call("", |_, _| async { tokio::task::spawn_blocking(look).await? })
+        Ok(None)
     }
 
-    /// Fails if there is no object at all. That is how a folder looks while its volume is not mounted.
-    pub fn check_in_place(&self) -> io::Result<()> {
-        let why =
-            || format!("{} has nothing under {}; is it the right place?", self.place.display(), self.prefix);
-        self.list_some("", 1)?.pop().map(drop).ok_or_else(|| io::Error::other(why()))
+    /// [`Self::check_readable`], with no try of the `suspect`. Says whether there is any object at all.
+    fn probe(&self, suspect: &str) -> io::Result<bool> {
+        let (mut has_any, mut outcome) = (false, Ok(()));
+        for folder in [PIECES, CATALOGUES] {
+            for object in self.list_some(folder, PROBES)? {
+                let name = format!("{folder}/{}", object.name);
+                has_any = true;
+                if name != suspect {
+                    let range = if object.bytes == 0 { WHOLE } else { 0..1 };
+                    outcome = self.get_range(&name, range).map(drop);
+                    if outcome.as_ref().err().is_none_or(|error| error.kind() == GIVEN_UP) {
+                        return outcome.map(|()| true);
+                    }
+                }
+            }
+        }
+        outcome.map(|()| has_any).map_err(io::Error::other)
     }
 
-    pub(crate) fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let bytes = range.end - range.start;
-        self.call(name, move |store, key| async move { in_time(bytes, store.get_range(&key, range)).await })
-    }
-
-    pub(crate) fn length_of(&self, name: &str) -> io::Result<u64> {
-        self.call(name, |store, key| async move { Ok(in_time(0, store.head(&key)).await?.size) })
+    fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let got = self.call(name, |place, key, pulse| async move {
+            match place {
+                Place::Folder(it) => spawn_blocking(move || it.get(&key, range, &pulse)).await?,
+                Place::Bucket(it) => it.get(&key, range, &pulse).await,
+            }
+        });
+        got.map(Bytes::from)
     }
 
     fn list_some(&self, folder: &str, most: usize) -> io::Result<Vec<Object>> {
-        self.call(folder, move |store, key| async move {
-            let (mut listing, mut objects) = (store.list(Some(&key)), Vec::new());
-            while objects.len() < most
-                && let Some(object) = in_time(0, listing.try_next()).await?
-            {
-                let (name, written_at) = (object.location.filename(), object.last_modified.into());
-                objects.extend(name.map(|name| Object {
-                    name: name.to_owned(),
-                    bytes: object.size,
-                    written_at,
-                }));
+        self.call(folder, move |place, key, pulse| async move {
+            match place {
+                Place::Folder(it) => spawn_blocking(move || it.list(&key, most, &pulse)).await?,
+                Place::Bucket(it) => it.list(&key, most, &pulse).await,
             }
-            Ok(objects)
         })
     }
 
-    /// It fails with [`io::ErrorKind::NotFound`] only if the place is there, and lacks the object.
-    fn call<T: Send + 'static, F: Future<Output = io::Result<T>> + Send>(
+    fn call<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
         &self,
         name: &str,
-        call: impl FnOnce(Arc<dyn ObjectStore>, Key) -> F + Send + 'static,
+        call: impl FnOnce(Place, String, Pulse) -> F,
     ) -> io::Result<T> {
-        let (this, key, (reply, replied)) =
-            (self.clone(), format!("{}/{name}", self.prefix), mpsc::channel());
-        let answer = async move {
-            // Even looking for a folder can hang.
-            let store = tokio::task::spawn_blocking(move || this.connect()).await?;
-            call(store.map_err(io::Error::other)?, key.into()).await
+        let (pulse, (reply, replied)) = (Pulse::new(), mpsc::channel());
+        let answer = call(self.place.clone(), format!("{}/{name}", self.prefix), pulse.clone());
+        // No error of the place's may pass for one of this crate's verdicts, or for a failure of the local disk.
+        let plain = |error: io::Error| match error.kind() {
+            ErrorKind::NotFound => error,
+            _ => io::Error::other(error),
         };
         let wait = |deadline| {
-            let task = RUNTIME.spawn(async move { reply.send(answer.await) });
-            waiting::wait(&replied, deadline, self.stop.as_ref()).inspect_err(|_| task.abort())?
+            let task = RUNTIME.spawn(async move { reply.send(answer.await.map_err(plain)) });
+            pulse.wait(&replied, deadline, self.stop.as_ref()).inspect_err(|_| task.abort())?
         };
         let named =
-            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", self.place.display()));
+            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", self.path.display()));
         waiting::deadline().and_then(wait).map_err(named)
-    }
-
-    fn connect(&self) -> object_store::Result<Arc<dyn ObjectStore>> {
-        let place = self.place.to_string_lossy();
-        // A folder is looked for at each call, so that one whose volume is gone is not made anew on another.
-        let Some(rest) = place.strip_prefix(S3) else {
-            return Ok(Arc::new(LocalFileSystem::new_with_prefix(&self.place)?.with_fsync(true)));
-        };
-        if let Some(store) = self.bucket.get() {
-            return Ok(store.clone());
-        }
-        let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
-        let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-        Ok(self.bucket.get_or_init(|| Arc::new(PrefixStore::new(bucket, path))).clone())
     }
 }

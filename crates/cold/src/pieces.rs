@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallyline_store::File;
 
-use crate::{ColdStore, Files};
+use crate::{ColdStore, Files, GIVEN_UP};
 
 /// The folder of the pieces.
 pub const PIECES: &str = "pieces";
@@ -54,7 +54,7 @@ impl Hash {
     pub(crate) fn damage(self) -> io::Error {
         io::Error::new(
             ErrorKind::InvalidData,
-            format!("{} is damaged or missing in cold storage", self.object()),
+            format!("{} is damaged, missing or unreadable in cold storage", self.object()),
         )
     }
 }
@@ -121,7 +121,7 @@ impl ColdStore {
         let length = PIECE_BYTES.min(bytes - stored.bytes);
         let (hash, object) = object_of(file, stored.bytes, length)?;
         if !present.contains(&hash) {
-            self.put(&hash.object(), object)?;
+            self.put_piece(Piece { hash, bytes: length }, object)?;
             present.insert(hash);
         }
         stored.hashes.push(hash);
@@ -129,20 +129,23 @@ impl ColdStore {
         Ok(())
     }
 
-    /// Reads a piece back. If it is damaged or missing, it is stored again from the `original`, provided that that is as it was.
+    /// Reads a piece back. If that fails, it is stored again from the `original`, provided that that is as it was.
     pub fn check(&self, stored: &ColdFile, index: usize, original: &dyn File) -> io::Result<()> {
-        let damage = match self.fetch(stored, index) {
-            Err(error) if error.kind() == ErrorKind::InvalidData => error,
+        let failure = match self.fetch(stored, index) {
+            Err(error) if error.kind() != GIVEN_UP => error,
             fetched => return fetched.map(drop),
         };
         let piece = stored.piece(index);
         let (hash, object) = object_of(original, index as u64 * PIECE_BYTES, piece.bytes)?;
         if hash != piece.hash {
-            return Err(damage);
+            return Err(failure);
         }
-        tracing::warn!(%damage, "a piece is stored again");
-        self.put(&hash.object(), object)?;
-        self.fetch(stored, index).map(drop)
+        self.put_piece(piece, object).inspect(|()| tracing::warn!(%failure, "a piece was stored again"))
+    }
+
+    fn put_piece(&self, piece: Piece, object: Vec<u8>) -> io::Result<()> {
+        self.put(&piece.hash.object(), object)?;
+        self.fetch_piece(piece).map(drop)
     }
 
     /// The pieces that the store says that it has.
@@ -151,7 +154,7 @@ impl ColdStore {
     }
 
     /// The names of the files of which a piece is missing or too short, as far as one listing shows.
-    pub(crate) fn incomplete(&self, mut files: Files) -> io::Result<Vec<String>> {
+    pub fn incomplete(&self, mut files: Files) -> io::Result<Vec<String>> {
         if !files.is_empty() {
             let objects = self.list(PIECES)?.into_iter();
             let lengths =
@@ -159,16 +162,15 @@ impl ColdStore {
             let is_there = |piece: Piece| lengths.get(&piece.hash).is_some_and(|&it| it >= piece.list().end);
             files.retain(|_, file| !(0..file.hashes.len()).all(|index| is_there(file.piece(index))));
         }
-        // An empty listing may only mean that a volume is not mounted.
-        if !files.is_empty() {
-            self.check_in_place()?;
-        }
         Ok(files.into_keys().collect())
     }
 
-    /// One piece of a file. It fails with [`ErrorKind::InvalidData`] if that is damaged or missing.
+    /// One piece of a file. It fails with [`ErrorKind::InvalidData`] if that cannot be used, though the place gives others.
     pub fn fetch(&self, file: &ColdFile, index: usize) -> io::Result<Bytes> {
-        let piece = file.piece(index);
+        self.fetch_piece(file.piece(index))
+    }
+
+    fn fetch_piece(&self, piece: Piece) -> io::Result<Bytes> {
         let mut blocks = self.part(piece, 0..piece.list().end)?.ok_or(piece.hash.damage())?;
         let list = blocks.split_off(piece.bytes as usize);
         (Hash::of(&list) == piece.hash && list == list_of(&blocks))
@@ -176,19 +178,9 @@ impl ColdStore {
             .ok_or(piece.hash.damage())
     }
 
-    /// Unchecked bytes of a piece's object, unless that is missing or too short.
+    /// Unchecked bytes of a piece's object, unless that cannot be used or is too short.
     pub(crate) fn part(&self, piece: Piece, range: Range<u64>) -> io::Result<Option<Bytes>> {
-        let name = piece.hash.object();
-        match self.get_range(&name, range.clone()) {
-            Ok(bytes) => Ok((bytes.len() as u64 == range.end - range.start).then_some(bytes)),
-            Err(error) if error.kind() == ErrorKind::NotFound => self.check_in_place().map(|()| None),
-            Err(error)
-                if error.kind() == ErrorKind::Other
-                    && self.length_of(&name).is_ok_and(|it| it < range.end) =>
-            {
-                Ok(None)
-            }
-            Err(error) => Err(error),
-        }
+        let bytes = self.read(&piece.hash.object(), range.clone())?;
+        Ok(bytes.filter(|it| it.len() as u64 == range.end - range.start))
     }
 }

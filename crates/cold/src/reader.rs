@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::pieces::{BLOCK_BYTES, PIECE_BYTES, Piece};
-use crate::{ColdFile, ColdStore, GIVEN_UP, Hash, waiting};
+use crate::{ColdFile, ColdStore, Hash, waiting};
 
 /// Up to 64 MiB.
 const CACHED_BLOCKS: usize = 256;
@@ -17,11 +17,13 @@ const CACHED_BLOCKS: usize = 256;
 const BLOCKS_AHEAD: u64 = 16;
 /// What could not be read is asked for again after this long.
 const RETRY: Duration = Duration::from_secs(1);
+/// Damage is remembered for that long, and for so many times as long as it took to find.
+const REST: u32 = 3;
 
 /// A piece, and a place in its object.
 type Start = (Hash, u64);
 
-/// For damage, when it was found. That is kept for a while, since a scrubber goes on to try each of its sectors.
+/// For damage, until when it is remembered. That is a while, since a scrubber goes on to try each of its sectors.
 type Fetched = Result<Bytes, Instant>;
 
 /// Keeps the blocks that it read last.
@@ -73,7 +75,7 @@ impl Reader {
     fn cached(&self, start: Start) -> Option<Fetched> {
         let mut cache = self.cache.lock();
         let (_, fetched) = cache.iter().rposition(|(it, _)| *it == start).and_then(|at| cache.remove(at))?;
-        if fetched.as_ref().is_err_and(|found| found.elapsed() >= RETRY) {
+        if fetched.as_ref().is_err_and(|&until| until <= Instant::now()) {
             return None;
         }
         cache.push_back((start, fetched.clone()));
@@ -82,12 +84,13 @@ impl Reader {
 
     /// Keeps the blocks in a range of an object, which must have these hashes, and returns the first.
     fn fetch(&self, piece: Piece, range: Range<u64>, hashes: &[[u8; 32]]) -> io::Result<Fetched> {
-        let (bytes, mut blocks) = (self.insist(piece, &range)?, Vec::new());
+        let (began, bytes) = self.insist(|| Ok((Instant::now(), self.store.part(piece, range.clone())?)))?;
+        let (until, mut blocks) = (Instant::now() + RETRY + REST * began.elapsed(), Vec::new());
         for (start, &hash) in range.clone().step_by(BLOCK_BYTES as usize).zip(hashes) {
             let [from, to] =
                 [start, range.end.min(start + BLOCK_BYTES)].map(|it| (it - range.start) as usize);
             let block = bytes.as_ref().map(|it| &it[from..to]).filter(|block| Hash::of(block) == Hash(hash));
-            blocks.push(((piece.hash, start), block.map(Bytes::copy_from_slice).ok_or_else(Instant::now)));
+            blocks.push(((piece.hash, start), block.map(Bytes::copy_from_slice).ok_or(until)));
         }
         let (first, mut cache) = (blocks[0].1.clone(), self.cache.lock());
         cache.extend(blocks);
@@ -96,11 +99,12 @@ impl Reader {
         Ok(first)
     }
 
-    /// See [`ColdStore::until`].
-    fn insist(&self, piece: Piece, range: &Range<u64>) -> io::Result<Option<Bytes>> {
+    /// Tries again while the place is out of reach. See [`ColdStore::until`].
+    pub fn insist<T>(&self, read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let is_outage = |error: &io::Error| matches!(error.kind(), ErrorKind::Other | ErrorKind::TimedOut);
         loop {
-            match (self.store.part(piece, range.clone()), &self.store.stop) {
-                (Err(error), Some(is_stopping)) if error.kind() != GIVEN_UP && !waiting::is_in_a_hurry() => {
+            match (read(), &self.store.stop) {
+                (Err(error), Some(is_stopping)) if is_outage(&error) && !waiting::is_in_a_hurry() => {
                     tracing::error!(%error, "cannot go on without cold storage; waiting for it");
                     std::thread::sleep(RETRY);
                     if is_stopping() {

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use tallyline_store::{Disk, File, RealDisk};
+use tallyline_store::{Disk, File, RealDisk, Whereabouts};
 
 use crate::list::{self, LIST, List, UNFINISHED};
 use crate::reader::Reader;
@@ -39,6 +39,8 @@ struct State {
     stored: Files,
     /// The stored files that have no local copy.
     cold: BTreeSet<String>,
+    /// The files whose last fetch met a piece that cannot be used.
+    unusable: BTreeSet<String>,
     handles: BTreeMap<String, Vec<Weak<Handle>>>,
 }
 
@@ -56,11 +58,11 @@ enum Source {
 }
 
 /// Opens a folder as [`RealDisk::open`] does. It reads any cold files from the place that [`lay_out`](crate::lay_out) was given, while a
-/// thread fetches them all, and then removes the list.
-pub fn open(folder: &Path) -> io::Result<Arc<dyn Disk>> {
+/// thread fetches them all, and then removes the list. A read waits out an outage of that place, [until](ColdStore::until) `stop`.
+pub fn open(folder: &Path, stop: Stop) -> io::Result<Arc<dyn Disk>> {
     let local = RealDisk::open(folder)?;
     let Some(List { place, prefix, files }) = list::read(folder)? else { return Ok(Arc::new(local)) };
-    let disk = TieredDisk::new(folder, local, ColdStore::new(place, prefix), files)?;
+    let disk = TieredDisk::new(folder, local, ColdStore::new(place, prefix).until(stop), files)?;
     // A log's newest files come first, since they are the most read.
     disk.fetch_behind(disk.cold().into_iter().rev().collect(), |shared| shared.change_list(Files::clear))?;
     Ok(Arc::new(disk))
@@ -86,7 +88,8 @@ impl TieredDisk {
                 local.remove(&name)?;
             }
         }
-        let state = Mutex::new(Some(State { local: local.clone(), stored, cold, handles: BTreeMap::new() }));
+        let (unusable, handles) = Default::default();
+        let state = Mutex::new(Some(State { local: local.clone(), stored, cold, unusable, handles }));
         let (folder, reader) = (folder.to_owned(), Reader::new(store));
         Ok(Self(Arc::new(Shared { folder, reader, state, turn: Mutex::default() }), local))
     }
@@ -204,7 +207,8 @@ impl TieredDisk {
 
 impl Shared {
     fn state(&self) -> io::Result<parking_lot::MappedMutexGuard<'_, State>> {
-        MutexGuard::try_map(self.state.lock(), Option::as_mut).or(Err(io::Error::other("the disk is closed")))
+        let closed = |_| io::Error::new(ErrorKind::NotConnected, "the disk is closed");
+        MutexGuard::try_map(self.state.lock(), Option::as_mut).map_err(closed)
     }
 
     /// The caller has the turn.
@@ -220,6 +224,20 @@ impl Shared {
     }
 
     fn fetch(&self, name: &str) -> io::Result<()> {
+        let fetched = self.try_fetch(name);
+        if let Ok(mut state) = self.state() {
+            match &fetched {
+                Err(error) if error.kind() == ErrorKind::InvalidData => {
+                    _ = state.unusable.insert(name.to_owned())
+                }
+                Err(_) => {}
+                Ok(()) => _ = state.unusable.remove(name),
+            }
+        }
+        fetched
+    }
+
+    fn try_fetch(&self, name: &str) -> io::Result<()> {
         let Some(cold) = self.state()?.cold_file(name) else { return Ok(()) };
         let mut file = self.state().and_then(|_open| list::unfinished_in(&self.folder))?;
         for indexes in Vec::from_iter(0..cold.hashes().len()).chunks(PIECES_AT_ONCE) {
@@ -347,7 +365,7 @@ impl Handle {
 
     fn fetched(&self) -> io::Result<Arc<dyn File>> {
         if let Source::Cold(_) = self.source() {
-            self.shared.fetch(&self.name)?;
+            self.shared.reader.insist(|| self.shared.fetch(&self.name))?;
         }
         let Source::Local(file) = self.source() else { return Err(ErrorKind::NotFound.into()) };
         Ok(file)
@@ -387,6 +405,16 @@ impl File for Handle {
 
     fn check_in_place(&self) -> io::Result<()> {
         self.if_local(|file| file.check_in_place())
+    }
+
+    fn whereabouts(&self) -> Whereabouts {
+        match self.source() {
+            Source::Local(_) => Whereabouts::Here,
+            Source::Cold(_) if self.shared.state().is_ok_and(|it| it.unusable.contains(&self.name)) => {
+                Whereabouts::Unusable
+            }
+            Source::Cold(_) => Whereabouts::Elsewhere,
+        }
     }
 
     fn uncache(&self, bytes: Range<u64>) -> io::Result<()> {

@@ -4,10 +4,11 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tallyline_cold::{ColdStore, Files, PIECES, is_cold, lay_out, open};
+use tallyline_cold::{ColdStore, Files, MOUNTED, PIECES, is_cold, lay_out};
 use tallyline_store::{Disk, RealDisk};
 
 const MIB: usize = 1 << 20;
@@ -27,6 +28,11 @@ fn contents(name: &str) -> Vec<u8> {
         _ => MIB / 8 + 7,
     };
     (0..words as u64).flat_map(|it| (it << 8 | u64::from(name.as_bytes()[0])).to_le_bytes()).collect()
+}
+
+fn open(folder: &Path) -> std::io::Result<Arc<dyn Disk>> {
+    let stop_at = Instant::now() + Duration::from_secs(120);
+    tallyline_cold::open(folder, Arc::new(move || stop_at < Instant::now()))
 }
 
 fn read(disk: &dyn Disk, name: &str, offset: usize, length: usize) -> std::io::Result<Vec<u8>> {
@@ -49,6 +55,7 @@ fn eventually(holds: impl Fn() -> bool) {
 impl Rig {
     fn new(names: &[&str]) -> Self {
         let root = tempfile::tempdir().unwrap();
+        std::fs::write(root.path().join(MOUNTED), "").unwrap();
         let place = std::env::var_os("COLD_PLACE").map_or(root.path().to_owned(), PathBuf::from);
         let store = ColdStore::new(place, format!("test{}", root.path().file_name().unwrap().display()));
         let (source, mut files) = (RealDisk::open(root.path().join("source")).unwrap(), Files::new());
@@ -169,6 +176,24 @@ fn a_place_that_is_out_of_reach_is_no_damage_and_is_not_made_anew() {
     let (place, folder) = (root.path().join("unmounted"), root.path().join("folder"));
     let gone = ColdStore::new(place.clone(), "bank".to_owned());
     lay_out(&folder, &gone, &rig.files).unwrap();
-    assert_eq!(read(&*open(&folder).unwrap(), "one", 0, 1).unwrap_err().kind(), ErrorKind::Other);
+    let read_it = || read(&*open(&folder).unwrap(), "one", 0, 1);
+    let outcome = tallyline_cold::in_a_hurry(Duration::from_secs(120), || true, read_it);
+    assert_eq!(outcome.unwrap_err().kind(), ErrorKind::Other);
     assert!(gone.list(PIECES).is_err() && gone.put("x", "y").is_err() && !place.exists());
+}
+
+#[test]
+fn a_read_waits_until_its_place_is_back() {
+    let (root, rig) = (tempfile::tempdir().unwrap(), Rig::new(&["one"]));
+    let (place, folder, (object, bytes)) =
+        (root.path().join("place"), root.path().join("folder"), rig.object_of("one"));
+    let store = ColdStore::new(place.clone(), "bank".to_owned());
+    lay_out(&folder, &store, &rig.files).unwrap();
+    let (waits, is_waiting) = std::sync::mpsc::channel();
+    let disk = tallyline_cold::open(&folder, Arc::new(move || waits.send(()).is_err())).unwrap();
+    let reading = std::thread::spawn(move || read(&*disk, "one", 0, 3));
+    is_waiting.recv().unwrap();
+    std::fs::create_dir(&place).and_then(|()| std::fs::write(place.join(MOUNTED), "")).unwrap();
+    store.put(&object, bytes).unwrap();
+    assert_eq!(reading.join().unwrap().unwrap(), contents("one")[..3]);
 }

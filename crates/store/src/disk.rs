@@ -47,6 +47,17 @@ pub trait Disk: Send + Sync {
     }
 }
 
+/// Where a file's bytes are, on a disk that has cold storage behind it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Whereabouts {
+    /// On the disk itself.
+    Here,
+    /// Only in cold storage.
+    Elsewhere,
+    /// Only there, and the last try to fetch them met a part that cannot be used.
+    Unusable,
+}
+
 /// An open file, which many threads may use at once.
 #[allow(clippy::len_without_is_empty)]
 pub trait File: Send + Sync {
@@ -65,6 +76,10 @@ pub trait File: Send + Sync {
     /// then still reads back, but would not outlast the process.
     fn check_in_place(&self) -> io::Result<()> {
         Ok(())
+    }
+    /// Where its bytes are.
+    fn whereabouts(&self) -> Whereabouts {
+        Whereabouts::Here
     }
     /// Drops these bytes from the operating system's cache, if they have been synced.
     fn uncache(&self, _bytes: Range<u64>) -> io::Result<()> {

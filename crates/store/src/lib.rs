@@ -52,7 +52,7 @@ mod start;
 mod tables;
 mod watermark;
 
-pub use disk::{Disk, File};
+pub use disk::{Disk, File, Whereabouts};
 pub use error::{Error, Result};
 pub use faulty_disk::{FaultyDisk, Snapshot};
 pub use folder::{FolderLock, create_folder_durably};

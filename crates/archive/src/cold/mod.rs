@@ -20,13 +20,13 @@ mod stock;
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyline_cold::{Catalogues, ColdFile, ColdStore, Files, GIVEN_UP, Hash, Stop, TieredDisk};
+use tallyline_cold::{Catalogues, ColdFile, ColdStore, Files, GIVEN_UP, Hash, Stop, TieredDisk, listed};
 use tallyline_protocol::{Network, NetworkId, SecretKey};
 use tallyline_service::Shutdown;
 use tallyline_store::{Disk, RealDisk};
@@ -50,7 +50,8 @@ pub(crate) struct Cold {
 
 #[derive(Clone)]
 struct Place {
-    path: PathBuf,
+    /// Its name has no key in it, so that an archive which gets another key keeps its periods.
+    periods: ColdStore,
     network: NetworkId,
     key: SecretKey,
     local_bytes: u64,
@@ -81,6 +82,11 @@ impl Catalogue {
         self.unbroken().pop().map_or(Address(0), |period| period.addresses.end)
     }
 
+    /// Whether it has every one of another's periods.
+    fn covers(&self, other: &Self) -> bool {
+        other.periods.iter().all(|(name, file)| self.periods.get(name) == Some(file))
+    }
+
     fn index_pieces(&self) -> BTreeSet<Hash> {
         self.index.iter().flat_map(|index| pieces_of(&index.files)).collect()
     }
@@ -93,7 +99,9 @@ fn pieces_of(files: &Files) -> impl Iterator<Item = Hash> {
 impl Cold {
     pub fn new(config: &Config, network: &Network, key: &SecretKey) -> Self {
         let local_bytes = config.local_periods_mib.saturating_mul(1 << 20);
-        let place = |path| Place { path, network: network.id(), key: key.clone(), local_bytes };
+        let network = network.id();
+        let periods = |path| ColdStore::new(path, format!("{network}-periods"));
+        let place = |path| Place { periods: periods(path), network, key: key.clone(), local_bytes };
         Self { place: config.cold.clone().map(place), ..Self::default() }
     }
 
@@ -116,7 +124,23 @@ impl Cold {
     }
 
     pub fn open_journal(&self, folder: &Path) -> Result<Journal> {
-        match self.tier(folder, self.periods())? {
+        self.open_journal_in(folder, self.periods())
+    }
+
+    /// Opens a journal that is only salvaged. It may be another archive's, or the storage may have moved since it was set aside. So it
+    /// is read from whichever lacks less of it: the place that it names, or the config's.
+    pub fn open_old_journal(&self, folder: &Path) -> Result<Journal> {
+        let (named, files) = (TieredDisk::store_of(folder, self.stop())?, listed(folder)?);
+        let mut stores = Vec::from_iter(self.periods().into_iter().chain(named));
+        stores.dedup_by(|one, other| one.path() == other.path());
+        if stores.len() > 1 {
+            stores.sort_by_cached_key(|it| it.incomplete(files.clone()).map_or(usize::MAX, |it| it.len()));
+        }
+        self.open_journal_in(folder, stores.into_iter().next())
+    }
+
+    fn open_journal_in(&self, folder: &Path, store: Option<ColdStore>) -> Result<Journal> {
+        match self.tier(folder, store)? {
             Some(tier) => Journal::open_tiered(tier),
             None => Journal::open(Arc::new(RealDisk::open(folder)?)),
         }
@@ -137,15 +161,13 @@ impl Cold {
         Ok(store.map(|store| TieredDisk::open(folder, store)).transpose()?.map(Arc::new))
     }
 
-    /// Its name has no key in it, so that an archive which gets another key keeps its periods.
     fn periods(&self) -> Option<ColdStore> {
-        let Place { path, network, .. } = self.place.as_ref()?;
-        Some(ColdStore::new(path.clone(), format!("{network}-periods")).until(self.stop()))
+        Some(self.place.as_ref()?.periods.clone().until(self.stop()))
     }
 
     fn catalogues(&self) -> Option<Catalogues> {
-        let Place { path, network, key, .. } = self.place.as_ref()?;
-        let store = ColdStore::new(path.clone(), format!("{network}-{}", key.public())).until(self.stop());
+        let Place { network, key, .. } = self.place.as_ref()?;
+        let store = self.periods()?.beside(format!("{network}-{}", key.public()));
         Some(Catalogues::new(store, &key.seed(), "tl/archive/1"))
     }
 

@@ -6,13 +6,14 @@
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tallyline_cold::{Catalogues, ColdFile, Files, Hash, TieredDisk};
-use tallyline_store::{Disk, File};
+use tallyline_store::{Disk, File, Whereabouts};
 
 use super::restoring::newest_first;
-use super::{Catalogue, SavedIndex, pieces_of, stock};
+use super::stock::Stocktaker;
+use super::{Catalogue, SavedIndex, pieces_of};
 use crate::background;
 use crate::disk::Checkpoint;
 use crate::error::Result;
@@ -46,13 +47,14 @@ struct Saving {
 /// It never returns. It waits for cold storage, so it needs a thread of its own.
 pub(crate) async fn keep_moving(store: &Store, metrics: &Metrics) -> Result<()> {
     background::lower_priority();
-    let (mut mover, mut stock_due) = (Mover::default(), Ok(Instant::now()));
+    let (mut mover, mut stocktaker) = (Mover::default(), Stocktaker::default());
     loop {
-        if !stock_due.as_ref().is_ok_and(|&due| Instant::now() < due) {
-            stock_due = stock::take(store);
+        let is_in_reach = stocktaker.take_turn(store);
+        if !is_in_reach {
+            metrics.cold_failing.set(1);
         }
         let turn = mover.take_turn(store);
-        metrics.cold_failing.set((turn.is_err() || stock_due.is_err()).into());
+        metrics.cold_failing.set((turn.is_err() || !is_in_reach).into());
         if let Some(catalogue) = mover.published.as_ref().filter(|_| !matches!(turn, Ok(false))) {
             metrics.cold_bytes.set(catalogue.end().0 as i64);
             metrics.cold_index_bytes.set(catalogue.index.as_ref().map_or(0, |it| it.checkpoint.end.0 as i64));
@@ -88,10 +90,6 @@ impl Mover {
         catalogues: &Catalogues,
         (journal, index): (&TieredDisk, &TieredDisk),
     ) -> Result<bool> {
-        journal.store().check_mounted()?;
-        if !journal.stored().is_empty() {
-            journal.store().check_in_place()?;
-        }
         let published = match &mut self.published {
             Some(published) => published,
             unknown => unknown.insert(to_go_on_from(catalogues, &journal.stored())?),
@@ -112,9 +110,16 @@ impl Mover {
             let unpublished = self.saving.iter().flat_map(|it| pieces_of(&it.saved.files));
             let named =
                 unpublished.chain(pieces_of(&index.stored())).chain(published.index_pieces()).collect();
-            catalogues.keep_newest(KEPT, named, Catalogue::index_pieces)?;
+            catalogues.keep_newest(KEPT, named, Catalogue::index_pieces, |old| published.covers(old))?;
         }
         let_go_of_old_periods(store, journal, published)?;
+        if !has_more_periods && published.unbroken().len() < published.periods.len() {
+            let why = format!(
+                "the period at byte {} is not whole, so no start could use the later ones",
+                published.end().0
+            );
+            return Err(io::Error::other(why).into());
+        }
         saved.map(|()| has_more)
     }
 }
@@ -177,7 +182,8 @@ impl Saving {
         }
         let (mut files, present) = (index.stored(), index.store().pieces()?);
         files.retain(|name, file| {
-            left.iter().any(|it| it.0 == *name) && file.hashes().iter().all(|it| present.contains(it))
+            left.iter().any(|it| it.0 == *name && it.1.whereabouts() != Whereabouts::Unusable)
+                && file.hashes().iter().all(|it| present.contains(it))
         });
         // One piece is read back, so that rot in the storage does not stay in every later copy.
         let known = left.iter().filter_map(|(name, original)| Some((files.get(name)?, original)));
@@ -220,6 +226,7 @@ fn let_go_of_old_periods(store: &Store, journal: &TieredDisk, published: &Catalo
     }
     for period in periods.iter().filter(|it| published.periods.contains_key(&it.name)) {
         store.cold.go_on()?;
+        store.check_cold_is_whole()?;
         match store.journal.let_go(period) {
             Err(error) if error.kind() == ErrorKind::InvalidData => outcome = Err(error),
             moved => moved?,

@@ -29,7 +29,6 @@ impl Cold {
     /// Makes the folder of a journal, in one step, if cold storage has any of it.
     pub fn restore_journal(&self, folder: &Path) -> Result<()> {
         let Some((catalogues, periods)) = self.catalogues().zip(self.periods()) else { return Ok(()) };
-        periods.check_mounted().map_err(Error::Cold)?;
         let newest =
             newest_first(&catalogues).and_then(|mut all| all.next().transpose()).map_err(Error::Cold)?;
         let Some((_, catalogue)) = newest.filter(|(_, it)| !it.unbroken().is_empty()) else {

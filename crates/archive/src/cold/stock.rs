@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tallyline_cold::TieredDisk;
 
@@ -15,6 +15,8 @@ use crate::store::Store;
 
 /// After a listing, it rests so many times as long as that took.
 const REST: u32 = 10;
+/// A long listing is rare, so between two it looks this often whether the storage gives any object.
+const PROBE_EVERY: Duration = Duration::from_secs(10);
 
 /// What the last listing showed.
 #[derive(Default)]
@@ -40,17 +42,53 @@ impl Store {
             }
         }
     }
+
+    /// Fails unless the place has all that has left the local disk. One that has not may be an old copy, or the wrong one, or may be
+    /// losing things. So nothing more is left to it alone.
+    pub(super) fn check_cold_is_whole(&self) -> io::Result<()> {
+        let Some(tier) = self.journal.tier.as_ref().filter(|tier| tier.has_cold()) else { return Ok(()) };
+        match &*self.cold.stock.lock() {
+            Stock::Lacks(periods) if !periods.iter().any(|it| tier.is_cold(it)) => Ok(()),
+            _ => Err(io::Error::other("it may lack some history, so no more periods leave the local disk")),
+        }
+    }
 }
 
-/// Returns when it is next due.
-pub(super) fn take(store: &Store) -> io::Result<Instant> {
-    let (began, Some(tier)) = (Instant::now(), &store.journal.tier) else { return Ok(Instant::now()) };
-    let found = find_lost(tier).inspect_err(|error| {
+/// When the next listing and the next probe are due. `None` is at once.
+#[derive(Default)]
+pub(super) struct Stocktaker {
+    listing: Option<Instant>,
+    probe: Option<Instant>,
+}
+
+impl Stocktaker {
+    /// Says whether the storage is in reach.
+    pub fn take_turn(&mut self, store: &Store) -> bool {
+        let Some(tier) = &store.journal.tier else { return true };
+        let Err(error) = self.do_what_is_due(store, tier) else { return true };
         if !store.cold.is_stopping() {
             tracing::error!(%error, "cannot tell what cold storage has; trying again");
         }
-        *store.cold.stock.lock() = Stock::Unreachable;
-    })?;
+        (*store.cold.stock.lock(), *self) = (Stock::Unreachable, Self::default());
+        false
+    }
+
+    fn do_what_is_due(&mut self, store: &Store, tier: &TieredDisk) -> io::Result<()> {
+        let is_due = |at: Option<Instant>| at.is_none_or(|at| at <= Instant::now());
+        if is_due(self.probe) {
+            tier.store().check_readable()?;
+            self.probe = Some(Instant::now() + PROBE_EVERY);
+        }
+        if is_due(self.listing) {
+            self.listing = Some(take(store, tier)?);
+        }
+        Ok(())
+    }
+}
+
+/// Returns when it is next due.
+fn take(store: &Store, tier: &TieredDisk) -> io::Result<Instant> {
+    let (began, found) = (Instant::now(), find_lost(tier)?);
     let before = std::mem::replace(&mut *store.cold.stock.lock(), Stock::Lacks(found.clone()));
     let is_news = |name: &&String| !matches!(&before, Stock::Lacks(known) if known.contains(*name));
     for period in found.iter().filter(is_news).filter_map(|name| PeriodFile::parse(name)) {

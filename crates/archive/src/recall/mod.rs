@@ -9,7 +9,7 @@
 //! the payment to the validators again, reads the missing logs from the other archives, and asks those for receipts.
 //! No time-out ends that. One only lets it answer about everything else. `/ready` also waits for the other archives' receipts.
 //!
-//! An archive that fails to answer is *excused* once a majority has been copied, this one included unless it began on an empty disk.
+//! An archive that fails to answer is *excused* once a majority has been copied, this one included unless it began on an empty disk or a backup.
 //! It then holds up only the payments that are nearly confirmed, which the validators soon end.
 //!
 //! A forker may have shown some votes only to this archive, and so nobody may have them any more. A transfer that β more noes

@@ -66,6 +66,7 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     let others = peer::others(store, &identity);
     frontend.metrics.peers_not_copied.set(others.len() as i64);
     store.recall.write().unheard.copies = !others.is_empty();
+    store.recall.write().may_lack_archives = true;
     until_quorum(store).await;
     let deadline = Instant::now() + began.elapsed() + PATIENCE;
     let Some((boundary, open)) = nearly_confirmed(&frontend).await? else { return Ok(()) };
@@ -167,14 +168,19 @@ async fn watch(
             store.journal.sync()?;
         }
         store.recall.write().awaited_archives = awaited;
+        // In this order, since the list is brought up to date before an asking counts as done.
+        let (has_asked, has_heard) =
+            (store.recall.read().has_asked_for_amendments, *frontend.knows_listing.borrow());
+        let is_current = sources.iter().map(|it| &it.info).eq(&peer::others(store, identity));
+        let (knows_sources, knows_all) = (has_asked && is_current, has_heard && is_current);
+        if knows_all {
+            store.recall.write().may_lack_archives = false;
+        }
         let not_copied = needed.map(report_of).filter(|report| !report.is_copied);
-        if not_copied.clone().next().is_none() {
+        if knows_all && not_copied.clone().next().is_none() {
             store.journal.end_refill()?;
         }
         frontend.metrics.unrecalled_payments.set(open.len() as i64);
-        // In this order, since the list is brought up to date before the asking counts as done.
-        let has_asked = store.recall.read().has_asked_for_amendments;
-        let knows_sources = has_asked && sources.iter().map(|it| &it.info).eq(&peer::others(store, identity));
         let wait_ends = {
             let mut recall = store.recall.write();
             recall.unheard.copies = not_copied.clone().next().is_some();
@@ -205,7 +211,7 @@ fn excuse_a_failed_minority(store: &Store, sources: &[Source], report_of: impl F
 }
 
 /// A minority of the archives may be dead for good, and must keep no other from being ready or from answering in full. A listed archive
-/// counts itself towards the majority. It cannot if it began on an empty disk, and must then have copied one archive of every majority.
+/// counts itself towards the majority. It cannot if it began on an empty disk or a backup, and must then have copied one archive of every majority.
 fn has_copied_enough(copied: usize, listed: usize, is_listed: bool, is_empty: bool) -> bool {
     if is_listed && is_empty {
         !is_majority(listed - copied, listed)

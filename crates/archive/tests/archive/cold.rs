@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -430,4 +431,97 @@ async fn no_period_leaves_the_disk_while_its_catalogue_cannot_be_written() {
     moved.lets_go_of_all().await;
     let _archive = rig.replace_disk(0, archive).await;
     assert_whole(rig, &payments).await;
+}
+
+/// A socket in its place is listed, and cannot be opened.
+#[tokio::test]
+async fn an_object_that_gives_an_error_is_mended_and_a_catalogue_that_does_is_passed_over() {
+    let (moved, [archive, _other]) = Moved::at(None, 0).await;
+    let (rig, payment, network) = (&moved.rig, &moved.payments[0], moved.rig.network());
+    let make_it_fail = |name: String| {
+        let socket = moved.place.with_file_name("socket");
+        UnixListener::bind(&socket).and_then(|_| fs::rename(socket, moved.place.join(name))).unwrap();
+    };
+    moved.lets_go_of_all().await;
+    drop(archive);
+    moved.objects_with(payment).keys().for_each(|it| make_it_fail(format!("{}-periods/{it}", network.id())));
+    let newest = moved.catalogues().list("catalogues").unwrap().pop().unwrap().name;
+    make_it_fail(format!("{}-{}/catalogues/{newest}", network.id(), network.file().archives[0].link_key));
+    fs::remove_dir_all(rig.data(0)).unwrap();
+    let _archive = rig.spawn(0);
+    let receipt = format!("/v1/payments/{}/receipt", rig.id(payment));
+    eventually("it is mended", async || rig.request(&receipt).send().await.ok()?.error_for_status().ok())
+        .await;
+}
+
+#[tokio::test]
+async fn an_archive_that_has_every_period_begins_again_in_a_new_place() {
+    let (moved, [archive, other]) = Moved::at(None, 100).await;
+    let rig = &moved.rig;
+    drop(archive);
+    fs::remove_dir_all(&moved.place).and_then(|()| fs::create_dir(&moved.place)).unwrap();
+    fs::write(moved.place.join("mounted"), "").unwrap();
+    let archive = rig.spawn(0);
+    moved.saves_all().await;
+    drop((archive, other));
+    fs::remove_dir_all(rig.data(0)).unwrap();
+    let _archive = rig.spawn(0);
+    assert_whole(rig, &moved.payments).await;
+}
+
+#[tokio::test]
+async fn no_period_leaves_the_disk_for_a_place_that_lacks_the_older_ones_and_no_index_is_built_beside_it() {
+    let (moved, [archive, _other]) = Moved::at(None, 0).await;
+    let (rig, volume) = (&moved.rig, moved.place.with_file_name("volume"));
+    moved.lets_go_of_all().await;
+    drop(archive);
+    fs::rename(&moved.place, &volume).and_then(|()| fs::create_dir(&moved.place)).unwrap();
+    fs::write(moved.place.join("mounted"), "").unwrap();
+    let archive = rig.spawn(0);
+    let payments = [&moved.payments[..], &pay(rig, 9)].concat();
+    moved.saves_all().await;
+    eventually("it says so", async || (moved.metric("cold_failing").await == 1).then_some(())).await;
+    drop(archive);
+    assert!(files(rig, 0, "period").iter().any(|it| holds(&fs::read(it).unwrap(), &payments[100])));
+
+    fs::remove_dir_all(rig.data(0).join("index")).unwrap();
+    fs::remove_dir_all(&moved.place).and_then(|()| fs::create_dir(&moved.place)).unwrap();
+    let mut archive = rig.spawn(0);
+    assert!(!eventually("it exits", async || archive.0.try_wait().unwrap()).await.success());
+    fs::rename(&volume, &moved.place).unwrap();
+    let _archive = rig.spawn(0);
+    assert_whole(rig, &payments).await;
+}
+
+/// A copy of a running archive has such a file.
+#[tokio::test]
+async fn a_short_file_beside_a_whole_period_leaves_no_gap_in_cold_storage() {
+    let rig = Rig::new().await;
+    rig.write_off(1);
+    rig.configure(0, "period_kib", "8");
+    let (archive, payments) = (rig.start(0).await, pay(&rig, 0));
+    packs_all(&rig, 0).await;
+    drop(archive);
+    fs::write(rig.data(0).join("journal/0000000000000000.journal"), "").unwrap();
+    let moved = Moved { place: rig.data(0).with_file_name("cold"), rig, payments };
+    fs::create_dir(&moved.place).and_then(|()| fs::write(moved.place.join("mounted"), "")).unwrap();
+    moved.rig.configure(0, "cold", &format!("{:?}", moved.place));
+    let _archive = moved.rig.spawn(0);
+    moved.saves_all().await;
+    assert_whole(&moved.rig, &moved.payments).await;
+}
+
+#[tokio::test]
+async fn a_journal_is_salvaged_from_the_storage_that_it_names() {
+    let (moved, archives) = Moved::at(None, 0).await;
+    let (rig, own) = (&moved.rig, moved.place.with_file_name("own"));
+    moved.lets_go_of_all().await;
+    drop(archives);
+    fs::rename(rig.data(0).join("journal"), rig.data(0).join("damaged-9")).unwrap();
+    fs::remove_dir_all(rig.data(0).join("index")).unwrap();
+    fs::create_dir(&own).and_then(|()| fs::write(own.join("mounted"), "")).unwrap();
+    rig.configure(0, "cold", &format!("{own:?}"));
+    let _archive = rig.spawn(0);
+    eventually("it is salvaged", async || rig.data(0).join("salvaged-9").exists().then_some(())).await;
+    assert_eq!(rig.catch_up(0).await.confirmed, moved.payments.len() as u64);
 }

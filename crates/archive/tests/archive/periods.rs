@@ -91,6 +91,16 @@ async fn a_rotten_record_and_bundle_in_a_period_are_mended() {
 }
 
 #[tokio::test]
+async fn an_archive_is_not_ready_while_its_own_disk_is_known_to_be_damaged() {
+    let (rig, payments, archives) = packed().await;
+    drop(archives);
+    rig.write_off(1);
+    damage(&rig, &wire::encode(&payments[70].signature));
+    let _archive = rig.spawn(0);
+    rig.waits_because("part of its journal is damaged").await;
+}
+
+#[tokio::test]
 async fn a_journal_that_has_lost_a_period_is_salvaged_from_the_rest_and_packed() {
     let (rig, payments, [archive, _other]) = packed().await;
     drop(archive);

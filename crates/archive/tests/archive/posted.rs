@@ -327,6 +327,31 @@ async fn an_archive_on_an_empty_disk_waits_for_one_that_it_hears_of_late() {
     waits_for_an_archive_that_it_hears_of_late(true).await;
 }
 
+#[tokio::test]
+async fn an_archive_on_a_backup_waits_for_a_dead_one_that_it_would_excuse_after_a_restart() {
+    let rig = Rig::silent_with_archives(3).await;
+    rig.start_heartbeats(0..6);
+    let [archive, _other, third] = [rig.start(0).await, rig.start(1).await, rig.start(2).await];
+    pay(&rig, 0);
+    rig.catch_up(0).await;
+    has_copied(&rig, 0).await;
+    becomes_ready(&rig).await;
+    [archive, third].into_iter().for_each(|process| process.stop());
+    let archive = rig.start(0).await;
+    becomes_ready(&rig).await;
+    archive.stop();
+
+    let backup = rig.data(0).with_file_name("backup");
+    crate::faults::copy(&rig.data(0), &backup);
+    crate::faults::copy(&backup, &rig.data(0));
+    let _archive = rig.start(0).await;
+    lacks_archives(&rig, 1).await;
+    rig.waits_because("refilling").await;
+    assert_eq!(rig.problem("/v1/evidence").await.status, 503);
+    let _third = rig.spawn(2);
+    becomes_ready(&rig).await;
+}
+
 /// The first archive stands for one that is down, and has the only copy. The second may have had it before a snapshot.
 #[tokio::test]
 async fn an_archive_on_a_snapshot_waits_for_an_earlier_receipt() {

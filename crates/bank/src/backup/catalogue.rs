@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tallyline_cold::{Catalogues, ColdFile, ColdStore, Files, Hash};
 use tallyline_protocol::{BankIndex, NetworkId, SecretKey};
+use tallyline_service::Shutdown;
 
 use crate::Config;
 use crate::disk::Place;
@@ -35,7 +36,9 @@ pub fn backups_of(
     config: &Config,
     (network, bank): (NetworkId, BankIndex),
     key: &SecretKey,
+    stop: &Shutdown,
 ) -> Option<Catalogues> {
-    let store = ColdStore::new(config.backup.clone()?, format!("{network}-{bank}"));
+    let store =
+        ColdStore::new(config.backup.clone()?, format!("{network}-{bank}")).until(super::stop_at(stop));
     Some(Catalogues::new(store, &key.seed(), "tl/backup/1"))
 }

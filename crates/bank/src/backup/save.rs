@@ -2,21 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
-use tallyline_cold::{Catalogues, ColdFile, Files, Hash};
+use tallyline_cold::{Catalogues, ColdFile, Files, Hash, is_cold, listed};
 use tallyline_protocol::wire;
 use tallyline_service::write_private;
-use tallyline_store::File;
+use tallyline_store::{File, Whereabouts};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use super::catalogue::Catalogue;
-use crate::Result;
+use super::{folders, last_catalogue};
 use crate::bank::Bank;
+use crate::disk::JournalReader;
 use crate::statements::Shelf;
+use crate::{Config, Error, Result};
 
 /// How many backups are kept. Each has the whole history, so the older ones only stand in for a damaged one.
 const KEPT: usize = 3;
@@ -27,31 +29,39 @@ const CHECKED_AT_LEAST: usize = 8;
 struct Saver {
     backups: Arc<Catalogues>,
     present: BTreeSet<Hash>,
+    is_restoring: bool,
     /// It is closed once nobody waits for the backup.
     caller: oneshot::Sender<()>,
-    /// Why the backup names a piece that is damaged or missing.
+    /// Why the backup lacks a part, or names a piece that cannot be used.
     damage: Option<io::Error>,
 }
 
-pub async fn back_up(bank: &Bank, backups: Arc<Catalogues>, last_file: PathBuf, shelf: Shelf) -> Result<()> {
+/// It fails with [`Error::DamagedBooks`] if a file of the books cannot be fetched, and the journal can give it again.
+pub async fn back_up(bank: &Bank, backups: Arc<Catalogues>, config: Config, shelf: Shelf) -> Result<()> {
+    let store = backups.store.clone();
+    let present = aside(move || Ok(store.pieces()?)).await?;
     // The indexes are taken before the journal, so that it has all that they show.
     let (index, journal, books) =
         (bank.index, bank.journal().await?, bank.with(|it| Ok(it.teller.books.rows().index())).await?);
-    let file = last_file.clone();
+    let (file, journal_folders) = (last_catalogue(&config), config.journal_folders());
     let (books, statements, last) = aside(move || {
-        let statements = shelf.files(index, &journal).unwrap_or_else(|error| {
-            tracing::warn!(%error, "the backup goes without the index of the statements");
-            Vec::new()
-        });
-        // Another journal has other files of the same names.
-        let last = recall(&file).filter(|it| journal.ending_at(it.end).is_ok_and(|it| it.is_some()));
-        Ok((books.files()?, statements, last.unwrap_or_default()))
+        let statements = shelf.files(index, &journal).map_err(io::Error::other);
+        let books = books.files().map_err(io::Error::other)?;
+        if let Some((name, _)) = books.iter().find(|(_, file)| file.whereabouts() == Whereabouts::Unusable)
+            && !journal_folders.iter().any(|it| is_cold(it))
+            && journal.check_whole(&shelf.shutdown).is_ok()
+        {
+            return Err(Error::DamagedBooks(format!("{name} cannot be fetched from the backup")));
+        }
+        let last = recall(&file).filter(|it| is_of(&journal, it));
+        Ok((books, statements, last.unwrap_or_default()))
     })
     .await?;
     let (end, copies) = bank.with(|it| Ok((it.teller.books.rows().place, it.journal.files()))).await?;
-    let (caller, _waiting) = oneshot::channel();
+    let (journal, (caller, _waiting)) = (bank.journal().await?, oneshot::channel());
     aside(move || {
-        let mut saver = Saver { present: backups.store.pieces()?, backups, caller, damage: None };
+        let is_restoring = folders(&config).iter().any(|it| is_cold(it));
+        let mut saver = Saver { present, is_restoring, backups, caller, damage: None };
         saver.check_some(&last)?;
         let mut catalogue = Catalogue { end, ..Catalogue::default() };
         for (((disk, files), stored), last) in
@@ -62,13 +72,33 @@ pub async fn back_up(bank: &Bank, backups: Arc<Catalogues>, last_file: PathBuf, 
             }
         }
         catalogue.books = saver.store_all(&last.books, books)?;
-        catalogue.statements = saver.store_all(&last.statements, statements)?;
+        // The journal may have lost a record, and the stored index is then the only one. An older index still fits.
+        catalogue.statements = match statements.and_then(|it| saver.store_all(&last.statements, it)) {
+            Ok(files) if !files.is_empty() => files,
+            stored => {
+                saver.damage = stored.err().or(saver.damage.take());
+                last.statements
+            }
+        };
         saver.backups.add(&catalogue)?;
-        remember(&last_file, &catalogue)?;
-        saver.backups.keep_newest(KEPT, catalogue.hashes(), Catalogue::hashes)?;
-        saver.damage.map_or(Ok(()), |error| Err(error.into()))
+        remember(&last_catalogue(&config), &catalogue)?;
+        // A backup that lacks a part takes no other's place.
+        saver.damage.map_or(Ok(()), Err)?;
+        let mut named = catalogue.hashes();
+        for folder in folders(&config) {
+            named.extend(listed(&folder)?.values().flat_map(ColdFile::hashes));
+        }
+        let supersedes = |old: &Catalogue| {
+            is_of(&journal, old) && (old.statements.is_empty() || !catalogue.statements.is_empty())
+        };
+        Ok(saver.backups.keep_newest(KEPT, named, Catalogue::hashes, supersedes)?)
     })
     .await
+}
+
+/// Another journal has other files of the same names.
+fn is_of(journal: &JournalReader, catalogue: &Catalogue) -> bool {
+    journal.ending_at(catalogue.end).is_ok_and(|it| it.is_some())
 }
 
 async fn aside<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
@@ -91,6 +121,7 @@ impl Saver {
     fn check_some(&mut self, last: &Catalogue) -> io::Result<()> {
         let mut pieces =
             Vec::from_iter(last.files().flat_map(|it| (0..it.hashes().len()).map(move |at| (it, at))));
+        pieces.retain(|(file, at)| self.present.contains(&file.hashes()[*at]));
         pieces.sort_by_key(|(file, at)| file.hashes()[*at]);
         pieces.dedup_by_key(|(file, at)| file.hashes()[*at]);
         let (count, first) = (
@@ -117,7 +148,7 @@ impl Saver {
         let manifest = files.last().map(|(name, _)| name.clone());
         let store = |(name, file): (String, Arc<dyn File>)| {
             let last = last.get(&name).filter(|_| Some(&name) != manifest.as_ref());
-            let stored = self.store(last, file.len()?, || Ok(file))?;
+            let stored = self.store(last, file.len()?, || Ok(file.clone()))?;
             Ok((name, stored))
         };
         files.into_iter().map(store).collect()
@@ -127,10 +158,12 @@ impl Saver {
         &mut self,
         last: Option<&ColdFile>,
         bytes: u64,
-        open: impl FnOnce() -> io::Result<Arc<dyn File>>,
+        open: impl Fn() -> io::Result<Arc<dyn File>>,
     ) -> io::Result<ColdFile> {
         let last = last.filter(|it| it.bytes() == bytes);
-        if let Some(last) = last.filter(|it| it.hashes().iter().all(|hash| self.present.contains(hash))) {
+        if let Some(last) = last.filter(|it| it.hashes().iter().all(|hash| self.present.contains(hash)))
+            && !(self.is_restoring && open()?.whereabouts() == Whereabouts::Unusable)
+        {
             return Ok(last.clone());
         }
         let stored = self.backups.store.store((&*open()?, bytes), &mut self.present, || go_on(&self.caller));

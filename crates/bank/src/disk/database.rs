@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_protocol::{BankIndex, NetworkId, PublicKey, wire};
+use tallyline_service::Shutdown;
 use tallyline_store::{Direction, Index, TablesError, View};
 
 use super::journal::Place;
@@ -78,8 +79,13 @@ impl Layer {
 
 impl Database {
     /// Opens or makes the books in `folder`, and fills the directory from them.
-    pub fn open(folder: &Path, owner: (NetworkId, BankIndex), directory: Arc<Directory>) -> Result<Self> {
-        let (disk, tables) = (tallyline_cold::open(folder)?, Table::ALL.len() as u8);
+    pub fn open(
+        folder: &Path,
+        owner: (NetworkId, BankIndex),
+        directory: Arc<Directory>,
+        stop: &Shutdown,
+    ) -> Result<Self> {
+        let (disk, tables) = (crate::backup::open_folder(folder, stop)?, Table::ALL.len() as u8);
         let index =
             if Index::has_rows(&*disk)? { Index::open(disk, tables)? } else { Index::create(disk, tables)? };
         let view = index.view();

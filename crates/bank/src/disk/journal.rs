@@ -13,6 +13,7 @@ use tallyline_service::Shutdown;
 use tallyline_store::{Disk, MirrorError, MirroredLog, MirroredReader, Options, Pair, Record, Scan};
 
 use crate::Error;
+use crate::backup::open_folder;
 use crate::books::Fact;
 
 /// Record 0 says whose the journal is.
@@ -98,7 +99,16 @@ impl JournalReader {
 impl Journal {
     /// Opens or makes the journal of a network's bank in these folders.
     pub fn open(folders: [PathBuf; 2], owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
-        let (one, other) = (tallyline_cold::open(&folders[0])?, tallyline_cold::open(&folders[1])?);
+        Self::open_until(folders, owner, &Shutdown::new())
+    }
+
+    /// The same. A read of what is still only in the backup waits for that until `stop`.
+    pub fn open_until(
+        folders: [PathBuf; 2],
+        owner: (NetworkId, BankIndex),
+        stop: &Shutdown,
+    ) -> Result<Self, Error> {
+        let (one, other) = (open_folder(&folders[0], stop)?, open_folder(&folders[1], stop)?);
         let mark = format!("{OWNER}{}-{}", owner.0, owner.1);
         if [one.list()?, other.list()?].concat().iter().any(|name| name.starts_with(OWNER) && *name != mark) {
             return Err(MirrorError::Foreign.into());

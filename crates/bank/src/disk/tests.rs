@@ -14,7 +14,7 @@ use crate::books::{Books, Entry, Fact, Key, Memory, Movement, OPENING, Rows, Sta
 use crate::writer::replay;
 
 fn open(folder: &std::path::Path) -> Result<Database> {
-    Database::open(folder, (NetworkId([3; 32]), BankIndex(0)), Default::default())
+    Database::open(folder, (NetworkId([3; 32]), BankIndex(0)), Default::default(), &Default::default())
 }
 
 fn key(number: u8) -> Key {

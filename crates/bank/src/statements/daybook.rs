@@ -81,7 +81,7 @@ impl Daybook {
         journal: &JournalReader,
         shutdown: &Shutdown,
     ) -> Result<Self> {
-        let disk = tallyline_cold::open(folder)?;
+        let disk = crate::backup::open_folder(folder, shutdown)?;
         let how = match Index::open(disk.clone(), TABLES) {
             Ok(index) => match wire::decode::<Note>(index.view().note()) {
                 Ok(note) if journal.ending_at(note.place)?.is_some() => {
@@ -102,7 +102,7 @@ impl Daybook {
     /// Empties the one in `folder`, which is damaged as `how` says, unless the journal cannot give it again.
     pub fn discard(folder: &Path, how: String, journal: &JournalReader, shutdown: &Shutdown) -> Result<()> {
         check_replaceable(how, journal, shutdown)?;
-        Ok(Index::create(tallyline_cold::open(folder)?, TABLES).map(drop)?)
+        Ok(Index::create(crate::backup::open_folder(folder, shutdown)?, TABLES).map(drop)?)
     }
 
     /// Takes over one of the release that kept no checksums, if that is what `disk` holds. It is one load, so a crash changes nothing.
@@ -323,7 +323,7 @@ impl Daybook {
     }
 }
 
-fn check_replaceable(how: String, journal: &JournalReader, shutdown: &Shutdown) -> Result<()> {
+pub(super) fn check_replaceable(how: String, journal: &JournalReader, shutdown: &Shutdown) -> Result<()> {
     journal.check_whole(shutdown).map_err(|why| match why {
         Error::Stopping => why,
         _ => Error::IrreplaceableStatements(how, Box::new(why)),

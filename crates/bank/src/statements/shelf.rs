@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use tallyline_protocol::BankIndex;
 use tallyline_service::Shutdown;
-use tallyline_store::File;
+use tallyline_store::{File, Whereabouts};
 use tokio::sync::Mutex;
 
-use super::daybook::Daybook;
+use super::daybook::{Daybook, check_replaceable};
 use crate::disk::JournalReader;
 
 /// The daybook, which is opened when it is first needed.
@@ -34,6 +34,15 @@ impl Shelf {
         if shelved.is_none() && self.folder.try_exists()? {
             *shelved = Some(Daybook::open(&self.folder, bank, journal, &self.shutdown)?);
         }
-        shelved.as_ref().map_or(Ok(Vec::new()), Daybook::files)
+        let files = shelved.as_ref().map_or(Ok(Vec::new()), Daybook::files)?;
+        let Some((name, _)) = files.iter().find(|(_, file)| file.whereabouts() == Whereabouts::Unusable)
+        else {
+            return Ok(files);
+        };
+        let how = format!("{name} cannot be fetched from the backup");
+        // It stays open unless it can be built again, so that the fetching goes on.
+        check_replaceable(how.clone(), journal, &self.shutdown)?;
+        *shelved = None;
+        Daybook::discard(&self.folder, how, journal, &self.shutdown).map(|()| Vec::new())
     }
 }

@@ -5,6 +5,7 @@ use std::fs;
 
 use reqwest::Method;
 
+use super::lost_record::{END, close_the_first_file};
 use super::*;
 
 impl Rig {
@@ -12,7 +13,7 @@ impl Rig {
     async fn with_a_backup() -> Self {
         let mut rig = Self::start().await;
         let place = rig.config.data.with_file_name("backup");
-        fs::create_dir(&place).unwrap();
+        mount(&place);
         (rig.config.backup, rig.config.backup_every_s) = (Some(place), 1.try_into().ok());
         rig.publish(0, (1, 0, 0, 20), 5);
         rig.deposit(0, "before", 5, TOKEN).await.unwrap();
@@ -42,10 +43,63 @@ impl Rig {
         [&self.config.data, &self.config.mirror].iter().for_each(|it| fs::remove_dir_all(it).unwrap());
     }
 
-    async fn refusal_to_start(&self) -> String {
-        let run = tallyline_bank::run(self.config.clone(), Shutdown::new());
-        tokio::time::timeout(PATIENCE, run).await.unwrap().unwrap_err().to_string()
+    async fn until_metric(&self, name: &str, value: u8) {
+        let (began, line) = (Instant::now(), format!("tallyline_bank_{name} {value}\n"));
+        while !self.page("metrics").await.contains(&line) {
+            assert!(began.elapsed() < PATIENCE, "never {line}");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
+
+    /// The stored copy of the largest file in one of the folders.
+    fn piece_of(&self, folder: &str) -> Option<PathBuf> {
+        let files = fs::read_dir(self.config.data.join(folder)).unwrap();
+        let largest = files.filter_map(|it| fs::read(it.ok()?.path()).ok()).max_by_key(Vec::len)?;
+        self.in_backup("pieces").into_iter().find(|it| fs::read(it).is_ok_and(|it| it.starts_with(&largest)))
+    }
+
+    /// The archives show all that the backup has, and the bank starts on empty disks.
+    async fn restore_beside_whole_archives(&mut self) {
+        self.lose_both_disks().await;
+        self.publish(0, (1, 0, 0, 20), 5);
+        self.publish_the_banks(0);
+        self.launch().await;
+        let began = Instant::now();
+        // It does not listen while it begins again.
+        while !self.state(0).await.is_ok_and(|it| it.limit == 1025) {
+            assert!(began.elapsed() < PATIENCE && !self.running.as_ref().unwrap().1.is_finished());
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// Its journal has three files. Returns the stored copy of the middle one.
+    async fn with_a_long_journal() -> (Self, PathBuf) {
+        let mut rig = Self::with_a_backup().await;
+        rig.stop_wholly().await;
+        let copies = [rig.config.mirror.clone(), rig.config.data.join("orders")];
+        copies.iter().chain(&copies).for_each(|copy| close_the_first_file(copy));
+        // A clean stop writes the books, so that they need none of the middle file.
+        for _ in 0..2 {
+            rig.restart_without(&[]).await;
+        }
+        rig.until_backed_up(4).await;
+        let logs = fs::read_dir(&copies[0]).unwrap().map(|it| it.unwrap().path());
+        let logs = BTreeSet::from_iter(logs.filter(|it| it.extension().is_some_and(|it| it == "log")));
+        let middle = fs::read(logs.iter().nth(1).unwrap()).unwrap();
+        rig.stop().await;
+        let piece = rig.in_backup("pieces").into_iter().find(|it| fs::read(it).unwrap().starts_with(&middle));
+        (rig, piece.unwrap())
+    }
+}
+
+fn mount(place: &Path) {
+    fs::create_dir(place).and_then(|()| fs::write(place.join("mounted"), "")).unwrap();
+}
+
+/// It is still listed, but a socket cannot be opened.
+fn make_it_fail(object: &Path) {
+    let socket = object.ancestors().nth(3).unwrap().with_file_name("socket");
+    std::os::unix::net::UnixListener::bind(&socket).and_then(|_| fs::rename(socket, object)).unwrap();
 }
 
 async fn eventually(holds: impl Fn() -> bool) {
@@ -110,22 +164,126 @@ async fn the_books_and_the_statements_come_from_the_backup_and_are_not_built_aga
 }
 
 #[tokio::test]
-async fn a_backup_that_the_bank_did_not_write_or_cannot_reach_is_refused() {
+async fn a_backup_that_the_bank_did_not_write_or_cannot_reach_is_not_used() {
     let mut rig = Rig::with_a_backup().await;
     rig.until_backed_up(1).await;
     rig.lose_both_disks().await;
-    let catalogues = rig.in_backup("catalogues");
+    let (catalogues, place) = (rig.in_backup("catalogues"), rig.config.backup.clone());
     catalogues.iter().for_each(|it| spoil(it));
-    assert!(rig.refusal_to_start().await.contains("not written with the bank's present key"));
-    let place = rig.config.backup.replace(rig.config.data.with_file_name("unmounted"));
-    assert!(rig.refusal_to_start().await.contains("unmounted"));
+    // With no archive that has its orders, it is never ready, and so makes no backup.
+    for backup in [Some(rig.config.data.with_file_name("unmounted")), place] {
+        rig.config.backup = backup;
+        rig.launch().await;
+        assert_eq!(code(rig.state(0).await), "catching_up");
+        assert!(!tallyline_cold::is_cold(&rig.config.mirror));
+        rig.lose_both_disks().await;
+    }
 
     // An older one stands in for the damaged.
     spoil(catalogues.first().unwrap());
-    rig.config.backup = place;
     rig.publish_the_banks(0);
     rig.restart_without(&[]).await;
     assert_eq!(rig.state(0).await.unwrap().limit, 1025);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whichever_part_of_a_backup_is_bad_the_bank_is_restored_and_backs_up_again() {
+    let case = async |part, fault: fn(&Path)| {
+        let mut rig = Rig::with_a_backup().await;
+        let statement = async |rig: &Rig| {
+            rig.json(Method::GET, "/v1/statement?to=2020-09-13&wait_s=50", String::new()).await
+        };
+        let before = statement(&rig).await;
+        rig.restart_without(&[]).await;
+        eventually(|| part == "catalogues" || rig.piece_of(part).is_some()).await;
+        rig.until_backed_up(1).await;
+        let piece = (part != "catalogues").then(|| rig.piece_of(part)).flatten();
+        rig.stop().await;
+        piece.map_or_else(|| rig.in_backup("catalogues"), |it| [it].into()).iter().for_each(|it| fault(it));
+        rig.restore_beside_whole_archives().await;
+        let folders = ["orders", "books", "statements"].map(|it| rig.config.data.join(it));
+        eventually(|| !folders.iter().any(|it| tallyline_cold::is_cold(it))).await;
+        rig.until_backed_up(2).await;
+        rig.until_metric("backup_failing", 0).await;
+        assert_eq!(rig.state(0).await.unwrap().limit, 1025, "{part}");
+        assert_eq!(statement(&rig).await["closing_balance"], before["closing_balance"], "{part}");
+    };
+    for fault in [spoil, make_it_fail, |it: &Path| fs::remove_file(it).unwrap()] as [fn(&Path); 3] {
+        futures_util::future::join_all(
+            ["catalogues", "orders", "books", "statements"].map(|it| case(it, fault)),
+        )
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_bad_piece_in_the_middle_of_the_journal_raises_an_alarm_until_it_is_put_back() {
+    let (mut rig, piece) = Rig::with_a_long_journal().await;
+    spoil(&piece);
+    rig.restore_beside_whole_archives().await;
+    rig.until_metric("lost_files", 1).await;
+    rig.until_metric("backup_failing", 1).await;
+    assert_eq!(rig.deposit(0, "more", 1, TOKEN).await.unwrap().limit, 1026);
+    spoil(&piece);
+    rig.until_metric("restoring", 0).await;
+}
+
+#[tokio::test]
+async fn a_bank_whose_backup_has_neither_books_nor_a_whole_journal_reads_the_archives() {
+    let (mut rig, piece) = Rig::with_a_long_journal().await;
+    let journals = fs::read_dir(&rig.config.mirror).unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
+    let journals = Vec::from_iter(journals.filter(|it| !it.is_empty()));
+    let is_journal = |it: &PathBuf| journals.iter().any(|file| fs::read(it).unwrap().starts_with(&file[..9]));
+    rig.in_backup("pieces").iter().filter(|it| !is_journal(it)).chain([&piece]).for_each(|it| spoil(it));
+    rig.restore_beside_whole_archives().await;
+    assert!([&rig.config.data, &rig.config.mirror].iter().all(|it| it.join("unrestored-1").exists()));
+    // The old backups are of another journal, and may be all that is left of something.
+    eventually(|| rig.in_backup("earlier").len() == 3).await;
+    rig.until_backed_up(2).await;
+    assert!(piece.exists());
+}
+
+#[tokio::test]
+async fn backups_go_on_in_a_new_place_and_never_go_into_a_mount_point() {
+    let mut rig = Rig::with_a_backup().await;
+    let place = rig.config.backup.clone().unwrap();
+    fs::rename(&place, place.with_file_name("volume")).and_then(|()| fs::create_dir(&place)).unwrap();
+    for _ in 0..2 {
+        rig.until_metric("backup_failing", 1).await;
+        assert_eq!(fs::read_dir(&place).unwrap().count(), 0);
+        rig.restart_without(&[]).await;
+    }
+    fs::write(place.join("mounted"), "").unwrap();
+    rig.until_backed_up(1).await;
+    rig.lose_both_disks().await;
+    rig.publish_the_banks(0);
+    rig.restart_without(&[]).await;
+    assert_eq!(rig.state(0).await.unwrap().limit, 1025);
+}
+
+#[tokio::test]
+async fn the_only_index_of_the_statements_stays_in_the_backup_while_it_cannot_be_read() {
+    let mut rig = Rig::with_a_lost_record().await;
+    let place = rig.config.data.with_file_name("backup");
+    mount(&place);
+    (rig.config.backup, rig.config.backup_every_s) = (Some(place), 1.try_into().ok());
+    rig.restart_without(&[]).await;
+    rig.until_backed_up(2).await;
+    rig.stop_wholly().await;
+    let files = fs::read_dir(rig.config.data.join("statements")).unwrap();
+    let files =
+        Vec::from_iter(files.map(|it| fs::read(it.unwrap().path()).unwrap()).filter(|it| !it.is_empty()));
+    let mut pieces = rig.in_backup("pieces");
+    pieces.retain(|it| files.iter().any(|file| fs::read(it).unwrap().starts_with(file)));
+    pieces.iter().for_each(|it| spoil(it));
+    rig.lose_both_disks().await;
+    rig.publish_the_banks(0);
+    rig.restart_without(&[]).await;
+    rig.until_backed_up(5).await;
+    rig.until_metric("backup_failing", 1).await;
+    pieces.iter().for_each(|it| spoil(it));
+    rig.until_metric("backup_failing", 0).await;
+    assert_eq!(rig.closing_balance(END).await.unwrap(), "7");
 }
 
 #[tokio::test]
@@ -133,11 +291,7 @@ async fn a_bank_with_its_disks_runs_without_its_backup_and_says_so() {
     let mut rig = Rig::with_a_backup().await;
     rig.config.backup = Some(rig.config.data.with_file_name("unmounted"));
     rig.restart_without(&[&rig.config.data.join("books")]).await;
-    let began = Instant::now();
-    while !rig.page("metrics").await.contains("tallyline_bank_backup_failing 1") {
-        assert!(began.elapsed() < PATIENCE);
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
+    rig.until_metric("backup_failing", 1).await;
     assert_eq!(rig.deposit(0, "more", 1, TOKEN).await.unwrap().limit, 1026);
 }
 

@@ -10,11 +10,11 @@ use tallyline_store::{Direction, FolderLock, Index, TablesError};
 
 use super::*;
 
-const END: Timestamp = Timestamp(1_600_009_000_000_000);
+pub const END: Timestamp = Timestamp(1_600_009_000_000_000);
 
 impl Rig {
     /// Stopped. The lost record has a credit of 7, and the end of a statement.
-    async fn with_a_lost_record() -> Self {
+    pub async fn with_a_lost_record() -> Self {
         let mut rig = Self::start().await;
         rig.stop_wholly().await;
         let (terms, timestamp) = (rig.sample.terms(1, 0, 0, 7), END - Duration::from_secs(600));
@@ -43,7 +43,7 @@ impl Rig {
     }
 
     /// A read that the bank has begun can outlast it, and holds the folders. A real process would end that by exiting.
-    async fn stop_wholly(&mut self) {
+    pub async fn stop_wholly(&mut self) {
         self.stop().await;
         let (started, data) = (Instant::now(), &self.config.data);
         for folder in [self.config.mirror.clone(), data.join("orders"), data.join("statements")] {
@@ -54,14 +54,14 @@ impl Rig {
         }
     }
 
-    async fn closing_balance(&self, end: Timestamp) -> Result<Value, CallError> {
+    pub async fn closing_balance(&self, end: Timestamp) -> Result<Value, CallError> {
         let url = format!("http://{}/v1/statement?to={}&wait_s=50", self.config.http.listen, end.0);
         Ok(call::<Value>(self.http.get(url).bearer_auth(TOKEN), PATIENCE).await?["closing_balance"].take())
     }
 }
 
 /// An entry with no facts begins the next.
-fn close_the_first_file(copy: &Path) {
+pub fn close_the_first_file(copy: &Path) {
     let mut log = Log::open(disk(copy), Options { segment_bytes: 1 }).unwrap();
     log.append(&[], &[&wire::encode(&([1u8; 16], Vec::<Fact>::new()))]).unwrap();
     log.sync().unwrap();

@@ -139,6 +139,9 @@ async fn prepare(devnet: &Devnet, file: &std::path::Path, args: &Args) -> Result
         tokio::spawn(proxy::serve(listener, near.parse()?, Arc::new(delay)));
     }
     (config.backup, config.backup_every_s) = (args.backup.clone(), 5.try_into().ok());
+    if let Some(folder) = config.backup_folder() {
+        std::fs::write(folder.join("mounted"), "")?;
+    }
     config.network = devnet.dir().join("distant.toml");
     std::fs::write(&config.network, toml::to_string(&network)?)?;
     std::fs::write(file, toml::to_string(&config)?)?;

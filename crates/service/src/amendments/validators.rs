@@ -1,6 +1,8 @@
 //! Asking the validators for amendments. A quorum of them holds each one that was published, so whenever payments can be confirmed,
 //! amendments can be learned.
 
+use std::time::Duration;
+
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -11,6 +13,9 @@ use tokio::time::timeout;
 
 use super::Amendments;
 use super::asking::INTERVAL;
+
+/// A validator that must be heard gets more time at each try, up to this, since the line to it may be slow.
+const MOST_PATIENCE: Duration = Duration::from_secs(8);
 
 impl Amendments {
     /// Asks up to `count` validators at once, chosen at random. A validator has no address of another, so it asks gateways, which ask
@@ -25,7 +30,7 @@ impl Amendments {
         }
         let chosen =
             Vec::from_iter((0..count.min(all.len())).map(|_| all.swap_remove(random::within(0..all.len()))));
-        join_all(chosen.iter().map(|validator| self.ask_validator(&validator.address))).await;
+        join_all(chosen.iter().map(|validator| self.ask_validator(&validator.address, INTERVAL))).await;
     }
 
     /// Asks every validator, again and again, until `count` of them have given all the amendments that they hold.
@@ -34,7 +39,9 @@ impl Amendments {
         let hear = |(index, _)| async move {
             let (mut backoff, address) =
                 (Backoff::new(), || &network.validator(index).expect("it is listed").address);
-            while self.ask_validator(address()).await.is_none() {
+            let mut patience = INTERVAL;
+            while self.ask_validator(address(), patience).await.is_none() {
+                patience = (2 * patience).min(MOST_PATIENCE);
                 backoff.wait().await;
             }
         };
@@ -43,7 +50,7 @@ impl Amendments {
     }
 
     /// Returns `Some` once the validator has nothing more to give. It goes on only while every answer is news, so a liar costs one check.
-    async fn ask_validator(&self, address: &str) -> Option<()> {
+    async fn ask_validator(&self, address: &str, patience: Duration) -> Option<()> {
         loop {
             let known = self.network();
             let ask = async {
@@ -52,7 +59,7 @@ impl Amendments {
                 sender.send(&ToValidator::GetAmendments(known.versions())).await?;
                 receiver.next::<Vec<SignedAmendment>>().await
             };
-            let news = timeout(INTERVAL, ask).await.ok()?.ok()?;
+            let news = timeout(patience, ask).await.ok()?.ok()?;
             if news.is_empty() {
                 return Some(());
             }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use super::{MirrorError, Result, kinship};
 use crate::name::SegmentId;
 use crate::segment::Segment;
-use crate::{Disk, Error, Record};
+use crate::{Disk, Error, Record, Whereabouts};
 
 /// The two files that should hold the same run of records.
 pub struct Pair {
@@ -24,6 +24,12 @@ pub struct Pair {
 struct Half(Option<Segment>);
 
 impl Pair {
+    /// Where the two files are. It reads neither.
+    pub fn whereabouts(&self) -> [Whereabouts; 2] {
+        let of = |disk: &Arc<dyn Disk>| disk.open(&self.id.name()).map(|it| it.whereabouts());
+        self.disks.each_ref().map(|disk| of(disk).unwrap_or(Whereabouts::Here))
+    }
+
     /// Whether every record reads back from both files, opened afresh and read from their disks.
     pub fn is_whole(&self) -> Result<bool> {
         let [one, other] = self.halves()?;
@@ -46,6 +52,7 @@ impl Pair {
     }
 
     fn mend(&self, repaired: &mut [u64; 2]) -> Result<Option<u64>> {
+        self.drop_an_unusable_half()?;
         if let [Half(Some(one)), Half(Some(other))] = self.halves()? {
             kinship::check(self, [&one, &other])?;
             repaired[0] += one.mend_pages_from(&other, self.end)?;
@@ -107,6 +114,25 @@ impl Pair {
             self.lengthen_the_shorter()?;
         }
         Ok(lost)
+    }
+
+    /// A file that cannot be fetched from cold storage cannot be written to either. It is made anew, if the other has every record.
+    fn drop_an_unusable_half(&self) -> Result<()> {
+        let side = match self.whereabouts() {
+            [Whereabouts::Unusable, Whereabouts::Here] => 0,
+            [Whereabouts::Here, Whereabouts::Unusable] => 1,
+            _ => return Ok(()),
+        };
+        let other = &self.halves()?[1 - side];
+        for number in self.id.first..self.end {
+            other.read(number)?.ok_or(MirrorError::Lost(number))?;
+        }
+        Ok(self.disks[side].remove(&self.id.name())?)
+    }
+
+    /// The number of its first record.
+    pub fn first(&self) -> u64 {
+        self.id.first
     }
 
     /// It writes over nothing. What lies behind a header that is damaged in both is of use again once a backup has mended that.

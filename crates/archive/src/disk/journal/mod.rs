@@ -16,6 +16,7 @@ mod packing;
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -35,7 +36,7 @@ use crate::error::{Error, Result};
 const SECTOR_BYTES: u64 = 512;
 /// The kernel writes no less than this, and reads the rest first.
 const PAGE_BYTES: u64 = 4096;
-/// An empty file beside a journal that was begun afresh, until it has all that the other archives had.
+/// An empty file beside a journal that was begun afresh or put back from a backup, until it has all that the other archives had.
 const REFILLING: &str = "refilling";
 
 /// Reads and syncs the journal from any thread.
@@ -101,7 +102,13 @@ impl Journal {
         Ok(journal)
     }
 
-    /// Whether it was begun afresh, and may still lack what only other archives have.
+    /// Marks a journal that is not open as one that [is refilling](Self::is_refilling).
+    pub fn mark_refilling(folder: &Path) -> std::io::Result<()> {
+        std::fs::File::create(folder.join(REFILLING))?;
+        std::fs::File::open(folder)?.sync_all()
+    }
+
+    /// Whether it was begun afresh or is a copy, and may still lack what only other archives have.
     pub fn is_refilling(&self) -> bool {
         self.is_refilling.load(Ordering::Acquire)
     }

@@ -2,21 +2,27 @@
 //!
 //! A file and its period can both be there, and an entry is then read from whichever has it whole, the file first. So a crash at any step
 //! loses nothing: the file is removed only once the period is durable, and a period only while the file has every entry. A period
-//! that is damaged later stays as it is, and what is mended goes into a file beside it.
+//! that is damaged gets a file beside it for what is mended, and a copy of a running archive may have a short file there too. Such a
+//! file is filled from the period, and packed again.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::time::Duration;
 
+use tallyline_cold::in_a_hurry;
 use tallyline_protocol::Network;
-use tallyline_store::DataFolder;
+use tallyline_store::{DataFolder, File};
 
 use super::Journal;
 use super::files::{Packed, name};
 use crate::address::Address;
+use crate::disk::frame::Source;
 use crate::disk::period::{Shape, Unpacked};
+use crate::error::Error;
 
 /// The file that is being written and the one before it stay as they are, since nearly all reads are of those.
 const PLAIN_FILES: usize = 2;
+const COLD_READ: Duration = Duration::from_secs(10);
 
 impl Journal {
     /// Packs every finished file that is whole, but for those that start at the addresses in `tried`, to which it adds those that
@@ -28,15 +34,21 @@ impl Journal {
         tried: &mut BTreeSet<u64>,
         pause: impl AsyncFn(),
     ) -> io::Result<()> {
-        while let Some(shape) = self.next_to_pack(network, tried) {
+        let (mut put_off, mut outcome) = (BTreeSet::new(), Ok(()));
+        while let Some(shape) = self.next_to_pack(network, &(&*tried | &put_off)) {
             // The journal's own next write must not be the one that finds the disk full.
             if self.disk.free_bytes()? / 2 < shape.length {
                 break;
             }
             match self.pack_one(shape, network, &pause).await {
                 Ok(()) => {}
+                // It is tried again later, and holds up no newer file meanwhile.
+                Err(Unpacked::Io(error)) if self.is_cold(shape) => {
+                    put_off.insert(shape.start);
+                    outcome = Err(error);
+                }
                 Err(Unpacked::Io(error)) => return Err(error),
-                // The scrubber finds any damage. A file that holds only mended entries is never whole.
+                // The scrubber finds any damage.
                 Err(Unpacked::NotWhole(_)) => _ = tried.insert(shape.start),
                 Err(error @ Unpacked::Changed(_)) => {
                     tracing::error!(%error, file = name(shape.start), "a file of the journal stays unpacked");
@@ -44,7 +56,7 @@ impl Journal {
                 }
             }
         }
-        Ok(())
+        outcome
     }
 
     fn next_to_pack(&self, network: &Network, tried: &BTreeSet<u64>) -> Option<Shape> {
@@ -63,6 +75,7 @@ impl Journal {
         let plain = self.files.lock().plain(&*self.disk, start)?;
         let earlier = self.files.lock().packed.get(&start).map(|packed| packed.shape);
         if let Some(earlier) = earlier {
+            self.fill_plain(shape, &*plain, &pause).await?;
             // What has been mended into the file may not be durable yet.
             plain.sync()?;
             plain.uncache(0..shape.length)?;
@@ -88,6 +101,32 @@ impl Journal {
         // If a crash brings the file back, it is packed again.
         self.disk.remove(&name(start))?;
         Ok(self.disk.sync()?)
+    }
+
+    /// Gives a file the entries that only its period has, once it is known that the two have them all between them.
+    async fn fill_plain(
+        &self,
+        shape: Shape,
+        plain: &dyn File,
+        pause: impl AsyncFn(),
+    ) -> Result<(), Unpacked> {
+        for is_known_whole in [false, true] {
+            let mut at = Address(shape.start);
+            while at < shape.end() {
+                // This thread must not wait out an outage of cold storage.
+                let (entry, next) = match in_a_hurry(COLD_READ, || true, || self.read_if_whole(at)) {
+                    Ok(Some(whole)) => whole,
+                    Err(Error::Io(error)) => return Err(error.into()),
+                    _ => return Err(Unpacked::NotWhole(at.0)),
+                };
+                if is_known_whole && !matches!(plain.frame(at.0 - shape.start, at), Ok(Some(_))) {
+                    self.write_back(at..next, &entry).map_err(io::Error::other)?;
+                }
+                at = next;
+                pause().await;
+            }
+        }
+        Ok(())
     }
 
     fn remove_if_there(&self, name: &str) -> io::Result<()> {
