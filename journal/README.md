@@ -205,6 +205,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [A network in its third year: the plan](archives/third-year.md)
 - [Packing the journal into periods](archives/periods.md)
 - [Old periods in cold storage, and a start from there](archives/cold-storage.md)
+- [One rule for every fault of storage](archives/one-rule-for-storage.md): identity, unusable copies, reading back, and backups that only save time.
 - [Cold storage that is not whole, or not mounted](archives/cold-storage-that-is-not-whole.md): what `/ready` says, and mending in lots.
 - [Cursors that outlive a disk](archives/dated-cursors.md)
 - [Fresh lists](archives/fresh-lists.md): how a client knows that an absence is not old.

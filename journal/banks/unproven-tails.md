@@ -18,7 +18,7 @@ Otherwise neither file is changed, and the bank says which copy to check.
 **Cost.** If the end of the newest file reads back as zeros, the bank no longer starts by itself, and its operator moves that copy aside. No byte tells that case from a fork whose records are as long as the lost ones,
 and the first record after each start is always the same size.
 
-**What stays.** A sector that gives a read *error* at the end of one of two equally long files is still mended, since a dead sector must not keep a bank down. A fork hidden just there is not seen by the journal.
+**What stayed, until [runs were marked](../bugs/R3-an-unreadable-end-was-mended-from-another-journal.md).** A sector that gives a read *error* at the end of one of two equally long files is still mended, since a dead sector must not keep a bank down. A fork hidden just there is not seen by the journal.
 The books then refuse it, if they have survived, since they know the checksum of the entry that they have reached.
 
 **Test.** `damage_that_hides_every_header_after_a_fork…` in `crates/store/tests/sectors.rs`.

@@ -38,7 +38,7 @@ pub struct Config {
     /// The journal begins a new file whenever it has grown by this much. All but the last two are packed into periods, which never change.
     #[serde(default = "default_period_kib")]
     pub period_kib: u64,
-    /// Cold storage: a folder on another disk, which must not be empty, or `s3://bucket/path`, which the `AWS_` environment variables say how to reach. Old periods
+    /// Cold storage: a folder on another disk, with a file `mounted` in it, or `s3://bucket/path`, which the `AWS_` environment variables say how to reach. Old periods
     /// move there, and a lost index or disk comes back from there. Without it, all history stays in `data`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cold: Option<PathBuf>,

@@ -36,7 +36,7 @@ pub struct Config {
     // journal/bugs/L13-mirror-on-the-same-disk.md.
     #[serde(default)]
     pub one_disk: bool,
-    /// Where the bank keeps a backup of its books and journal: a folder on another machine's disk, or `s3://bucket/path`. A bank that
+    /// Where the bank keeps a backup of its books and journal: a folder on another machine's disk, with a file `mounted` in it, or `s3://bucket/path`. A bank that
     /// has lost both disks starts from it, and reads only the later payments from the archives.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup: Option<PathBuf>,
@@ -131,7 +131,7 @@ impl Config {
         let place = |path| place_of(path).map_err(|error| ConfigError::new(path, error));
         let ((data, data_disk), (mirror, mirror_disk)) = (place(&self.data)?, place(&self.mirror)?);
         if let Some(backup) = self.backup_folder()
-            && place(backup).is_ok_and(|(it, _)| it.starts_with(&data) || it.starts_with(&mirror))
+            && resolved_soon(backup).is_some_and(|it| it.starts_with(&data) || it.starts_with(&mirror))
         {
             return Err(ConfigError::new(
                 backup,
@@ -159,6 +159,13 @@ fn place_of(path: &Path) -> io::Result<(PathBuf, u64)> {
     let nearest = path.ancestors().find(|above| above.exists()).ok_or(io::ErrorKind::NotFound)?;
     let rest = path.strip_prefix(nearest).expect("it is an ancestor");
     Ok((nearest.canonicalize()?.join(rest), nearest.metadata()?.dev()))
+}
+
+/// Even looking up a path can hang on a distant volume. One that does is not on the bank's own disks.
+fn resolved_soon(path: &Path) -> Option<PathBuf> {
+    let (path, (reply, replied)) = (path.to_owned(), std::sync::mpsc::channel());
+    std::thread::spawn(move || reply.send(place_of(&path)));
+    Some(replied.recv_timeout(std::time::Duration::from_secs(5)).ok()?.ok()?.0)
 }
 
 impl NodeConfig for Config {

@@ -196,7 +196,8 @@ async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
     tasks.shutdown().await;
     chores.stop().await;
     bank.stop();
-    if writing.await.map_err(io::Error::other)?? == Phase::Superseded {
+    let written = writing.await.map_err(io::Error::other)?;
+    if !written.as_ref().is_err_and(Error::is_given_up) && written? == Phase::Superseded {
         std::fs::File::create(&superseded)?.sync_all()?;
         return Err(Error::Superseded(superseded));
     }

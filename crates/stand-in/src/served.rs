@@ -59,6 +59,7 @@ pub struct Served {
     validator: Mutex<Validator>,
     bodies: Bodies,
     is_away: AtomicBool,
+    hides_amendments: AtomicBool,
     /// Signs the votes that it hides, if it does.
     hider: OnceLock<Signer>,
     grown: watch::Sender<()>,
@@ -67,8 +68,9 @@ pub struct Served {
 impl Served {
     /// One with an empty log.
     pub fn new(signer: Signer, bodies: &Bodies) -> Arc<Self> {
-        let (validator, (is_away, hider, grown)) = (Validator::new(signer).into(), Default::default());
-        Arc::new(Self { validator, bodies: bodies.clone(), is_away, hider, grown })
+        let (validator, (is_away, hides_amendments, hider, grown)) =
+            (Validator::new(signer).into(), Default::default());
+        Arc::new(Self { validator, bodies: bodies.clone(), is_away, hides_amendments, hider, grown })
     }
 
     /// The validator. Followers do not notice changes until the next seal.
@@ -94,6 +96,11 @@ impl Served {
         self.is_away.store(true, SeqCst);
     }
 
+    /// Whether it hangs up on whoever asks for amendments, as it seems to over a slow line.
+    pub fn hide_amendments(&self, hides: bool) {
+        self.hides_amendments.store(hides, SeqCst);
+    }
+
     /// Takes new clients again.
     pub fn come_back(&self) {
         self.is_away.store(false, SeqCst);
@@ -116,6 +123,7 @@ impl Served {
                 request = requests.next() => match request? {
                     // An archive that does not name the record it needs gets none.
                     ToValidator::Follow(Start::Before(_)) => continue,
+                    ToValidator::GetAmendments(_) if self.hides_amendments.load(SeqCst) => return Ok(()),
                     ToValidator::GetAmendments(_) => return answers.send(&Vec::<SignedAmendment>::new()).await,
                     ToValidator::Submit(bundle, _) if let Some(Signer { network, index, key }) = self.hider.get() => {
                         let seal = (*index, Sequence(u32::MAX.into()), self.lock().time());

@@ -269,6 +269,29 @@ fn damage_that_hides_every_header_after_a_fork_lets_neither_log_be_written_over_
 }
 
 #[test]
+fn a_read_error_at_the_end_is_mended_only_from_a_copy_that_was_written_in_the_same_run() {
+    for (is_a_fork, side) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let last = |filler| Record { payload: vec![filler; 9].into(), ..record(9) };
+        let run = |filler| {
+            let disks = [(); 2].map(|()| one_copy_of((1..9).map(record)));
+            let mut log = open_mirrored(&disks).unwrap();
+            log.mark_a_run().and_then(|()| log.append(&[last(filler)])).unwrap();
+            disks
+        };
+        let ([ours, twin], [theirs, _]) = (run(1), run(2));
+        let name = sectors(&ours).remove(0).0;
+        let at = one_copy_of((1..9).map(record)).snapshot()[&name].len();
+        (at..ours.snapshot()[&name].len()).for_each(|at| ours.lose_sector(&name, at as u64));
+        let mut disks = [ours, if is_a_fork { theirs } else { twin }];
+        disks.swap(0, side);
+        match open_mirrored(&disks) {
+            Ok(log) => assert!(!is_a_fork && log.read(9).unwrap() == last(1)),
+            Err(error) => assert!(is_a_fork && matches!(error, MirrorError::Unproven { .. }), "{error}"),
+        }
+    }
+}
+
+#[test]
 fn a_payload_that_looks_like_another_log_does_not_keep_its_header_from_being_mended() {
     let other = one_copy_of((5..9).map(record));
     let name = sectors(&other).remove(0).0;

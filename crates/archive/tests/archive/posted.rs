@@ -328,6 +328,18 @@ async fn an_archive_on_an_empty_disk_waits_for_one_that_it_hears_of_late() {
 }
 
 #[tokio::test]
+async fn an_archive_is_not_ready_until_validators_have_said_which_archives_there_are() {
+    let rig = Rig::new().await;
+    rig.write_off(1);
+    let hide = |hides| rig.committee.logs.iter().for_each(|log| log.hide_amendments(hides));
+    hide(true);
+    let _archive = rig.start(0).await;
+    rig.waits_because("which archives there are").await;
+    hide(false);
+    becomes_ready(&rig).await;
+}
+
+#[tokio::test]
 async fn an_archive_on_a_backup_waits_for_a_dead_one_that_it_would_excuse_after_a_restart() {
     let rig = Rig::silent_with_archives(3).await;
     rig.start_heartbeats(0..6);

@@ -114,6 +114,7 @@ impl Journal {
             return Err(MirrorError::Foreign.into());
         }
         let log = MirroredLog::open([one, other], OPTIONS, &wire::encode(&owner))?;
+        log.mark_a_run()?;
         for folder in folders.iter().filter(|folder| !folder.join(&mark).exists()) {
             File::create(folder.join(&mark))?;
             File::open(folder)?.sync_all()?;

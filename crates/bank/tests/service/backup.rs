@@ -195,11 +195,21 @@ async fn whichever_part_of_a_backup_is_bad_the_bank_is_restored_and_backs_up_aga
         };
         let before = statement(&rig).await;
         rig.restart_without(&[]).await;
-        eventually(|| part == "catalogues" || rig.piece_of(part).is_some()).await;
+        let objects = || match part {
+            "catalogues" => rig.in_backup(part),
+            _ => BTreeSet::from_iter(rig.piece_of(part)),
+        };
+        eventually(|| !objects().is_empty()).await;
         rig.until_backed_up(1).await;
-        let piece = (part != "catalogues").then(|| rig.piece_of(part)).flatten();
+        let found = std::cell::RefCell::new(BTreeSet::new());
+        eventually(|| {
+            found.replace(objects());
+            !found.borrow().is_empty()
+        })
+        .await;
         rig.stop().await;
-        piece.map_or_else(|| rig.in_backup("catalogues"), |it| [it].into()).iter().for_each(|it| fault(it));
+        let found = if part == "catalogues" { rig.in_backup(part) } else { found.take() };
+        found.iter().for_each(|it| fault(it));
         rig.restore_beside_whole_archives().await;
         let folders = ["orders", "books", "statements"].map(|it| rig.config.data.join(it));
         eventually(|| !folders.iter().any(|it| tallyline_cold::is_cold(it))).await;
@@ -238,7 +248,7 @@ async fn a_bank_whose_backup_has_neither_books_nor_a_whole_journal_reads_the_arc
     rig.restore_beside_whole_archives().await;
     assert!([&rig.config.data, &rig.config.mirror].iter().all(|it| it.join("unrestored-1").exists()));
     // The old backups are of another journal, and may be all that is left of something.
-    eventually(|| rig.in_backup("earlier").len() == 3).await;
+    eventually(|| rig.in_backup("earlier").len() >= 3).await;
     rig.until_backed_up(2).await;
     assert!(piece.exists());
 }

@@ -7,17 +7,25 @@
 //!
 //! Finding none proves nothing, since the damage may cover them all. So a damaged record that no later header vouches for is
 //! written over only if what is left of it shows that it is the other file's record, or if a crash explains the damage.
+//!
+//! A sector that cannot be read leaves nothing to go by. So each run that writes gives both folders an empty file with a new, random
+//! name. Two folders with no such name in common were not last written together, and get no benefit of that doubt.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tallyline_protocol::random;
 
 use super::{MirrorError, Pair, Result};
-use crate::disk::SECTOR_BYTES;
+use crate::disk::{Disk, SECTOR_BYTES};
 use crate::name::SegmentId;
 use crate::record::{HEADER_BYTES, Header};
 use crate::segment::{MAX_RECORDS, PAGE_BYTES, Segment};
 use crate::watermark::Watermark;
 
 const SECTOR: usize = SECTOR_BYTES as usize;
+/// The name of a run's mark begins with this.
+const RUN: &str = "run-";
 
 /// Where a record starts, and what its header must link to.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -87,6 +95,29 @@ fn contradicts(edges: &[Edge], id: SegmentId, start: usize, header: &Header) -> 
     }
 }
 
+fn runs_of(disk: &dyn Disk) -> Result<BTreeSet<String>> {
+    Ok(disk.list()?.into_iter().filter(|name| name.starts_with(RUN)).collect())
+}
+
+/// Earlier releases marked no run.
+fn share_a_run(disks: &[Arc<dyn Disk>; 2]) -> Result<bool> {
+    let (one, other) = (runs_of(&*disks[0])?, runs_of(&*disks[1])?);
+    Ok(one == other || !one.is_disjoint(&other))
+}
+
+/// Both folders have the new mark before either loses an old one, so a crash leaves them one in common.
+pub(super) fn mark_a_run(disks: &[Arc<dyn Disk>; 2]) -> Result<()> {
+    let (old, name) =
+        ([runs_of(&*disks[0])?, runs_of(&*disks[1])?], format!("{RUN}{:016x}", random::value::<u64>()));
+    for disk in disks {
+        disk.create(&name).and_then(|_| disk.sync())?;
+    }
+    for (disk, old) in disks.iter().zip(old) {
+        old.iter().try_for_each(|name| disk.remove(name)).and_then(|()| disk.sync())?;
+    }
+    Ok(())
+}
+
 /// Fails if the pair's files have gone different ways, or if damage or a read error may hide that.
 pub(super) fn check(&Pair { ref disks, id, end, is_closed }: &Pair, files: [&Segment; 2]) -> Result<()> {
     let readings = [Reading::of(files[0])?, Reading::of(files[1])?];
@@ -132,7 +163,7 @@ pub(super) fn check(&Pair { ref disks, id, end, is_closed }: &Pair, files: [&Seg
 
         let is_hidden = |&(_, start): &(Header, usize)| reading.hides_header_at(start);
         if unvouched.iter().any(is_hidden)
-            && !((are_equally_long || is_torn) && unvouched.iter().all(is_hidden))
+            && !((are_equally_long || is_torn) && unvouched.iter().all(is_hidden) && share_a_run(disks)?)
         {
             return Err(unproven());
         }

@@ -94,6 +94,12 @@ impl MirroredLog {
         log.note_length().map(|()| log)
     }
 
+    /// Notes in both folders that they are written together from now on. Call it before the first append. A copy that is put back from
+    /// before then is not mended where a read error may hide that it has gone another way.
+    pub fn mark_a_run(&self) -> Result<()> {
+        kinship::mark_a_run(&self.disks)
+    }
+
     /// The number that the next record will get.
     pub fn next(&self) -> u64 {
         self.logs[0].next()

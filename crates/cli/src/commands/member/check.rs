@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
+use tallyline_cold::ColdStore;
 use tallyline_protocol::{AuditorInfo, Network, PublicKey, ServiceInfo};
 use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, config, load_network, read_private};
 
@@ -145,20 +146,17 @@ impl FileCheck<'_> {
         )
     }
 
+    fn cold_folder(&mut self, key: &str, folder: Option<&PathBuf>) {
+        let store = folder.map(|it| ColdStore::new(it.clone(), format!("{}-", self.network.id())));
+        let flaw = store.and_then(|it| it.check_readable().err());
+        self.warnings.extend(flaw.map(|flaw| format!("its `{key}` cannot be used: {flaw}")));
+    }
+
     fn archive(&mut self) -> Result<String> {
         let config = tallyline_archive::Config::load(&self.path)?;
         let key = self.keys(&config.network, &config.keys, &config.http)?.link.public();
         config.check_gone(self.network)?;
-        if let Some(cold) = config.cold_folder() {
-            let flaw = match cold.read_dir().map(|mut files| files.next()) {
-                Err(_) => Some("is neither a folder nor an s3:// bucket"),
-                Ok(None) => Some(
-                    "is empty, like a volume that is not mounted; if it is the right place, put any file in it",
-                ),
-                Ok(Some(_)) => None,
-            };
-            self.warnings.extend(flaw.map(|flaw| format!("its `cold`, {}, {flaw}", cold.display())));
-        }
+        self.cold_folder("cold", config.cold_folder());
         self.service(
             "archive",
             &self.network.file().archives,
@@ -188,10 +186,7 @@ impl FileCheck<'_> {
         let listed = self.network.bank(index).expect("it has the key");
         self.require_own(listed, |part| part.banks, |it| (it.key, &it.name))?;
         tallyline_bank::Tokens::load(&config)?;
-        if let Some(backup) = config.backup_folder().filter(|it| !it.is_dir()) {
-            self.warnings
-                .push(format!("its `backup`, {}, is neither a folder nor an s3:// bucket", backup.display()));
-        }
+        self.cold_folder("backup", config.backup_folder());
         match config.check_apart() {
             Ok(()) if config.one_disk => {
                 self.warnings.push("with `one_disk`, its `mirror` may be lost with its data".into())
