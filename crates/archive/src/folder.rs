@@ -81,7 +81,10 @@ fn open_on(
         }
         Ok(())
     };
-    let sizes = Sizes { checkpoint_kib: config.checkpoint_kib, period_kib: config.period_kib };
+    // A period stays on the local disk until a checkpoint has passed it.
+    let checkpoint_kib =
+        config.checkpoint_kib.min(config.cold.as_ref().map_or(u64::MAX, |_| config.period_kib));
+    let sizes = Sizes { checkpoint_kib, period_kib: config.period_kib };
     let replay = || Writer::open_with(network.clone(), open(&journal)?, (&index, cold), sizes, &find_seals);
     let mut writer = match replay() {
         Err(Error::DamagedJournal(byte)) => {

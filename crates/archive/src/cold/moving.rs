@@ -14,6 +14,7 @@ use tallyline_store::{Disk, File, Whereabouts};
 use super::restoring::newest_first;
 use super::stock::Stocktaker;
 use super::{Catalogue, SavedIndex, pieces_of};
+use crate::address::Address;
 use crate::background;
 use crate::disk::Checkpoint;
 use crate::error::Result;
@@ -224,6 +225,9 @@ fn let_go_of_old_periods(store: &Store, journal: &TieredDisk, published: &Catalo
     {
         (room, _) = (left, periods.pop());
     }
+    // A start reads the journal from the last checkpoint on, and must not need cold storage for that.
+    let replayed_from = store.index.checkpoint().map_or(Address(0), |it| it.summary.tag.0);
+    periods.retain(|it| it.addresses.end <= replayed_from);
     for period in periods.iter().filter(|it| published.periods.contains_key(&it.name)) {
         store.cold.go_on()?;
         store.check_cold_is_whole()?;
