@@ -470,7 +470,7 @@ async fn an_archive_that_has_every_period_begins_again_in_a_new_place() {
 }
 
 #[tokio::test]
-async fn no_period_leaves_the_disk_for_a_place_that_lacks_the_older_ones_and_no_index_is_built_beside_it() {
+async fn no_period_leaves_the_disk_for_a_place_that_lacks_the_older_ones() {
     let (moved, [archive, _other]) = Moved::at(None, 0).await;
     let (rig, volume) = (&moved.rig, moved.place.with_file_name("volume"));
     moved.lets_go_of_all().await;
@@ -483,14 +483,21 @@ async fn no_period_leaves_the_disk_for_a_place_that_lacks_the_older_ones_and_no_
     eventually("it says so", async || (moved.metric("cold_failing").await == 1).then_some(())).await;
     drop(archive);
     assert!(files(rig, 0, "period").iter().any(|it| holds(&fs::read(it).unwrap(), &payments[100])));
-
-    fs::remove_dir_all(rig.data(0).join("index")).unwrap();
-    fs::remove_dir_all(&moved.place).and_then(|()| fs::create_dir(&moved.place)).unwrap();
-    let mut archive = rig.spawn(0);
-    assert!(!eventually("it exits", async || archive.0.try_wait().unwrap()).await.success());
-    fs::rename(&volume, &moved.place).unwrap();
+    fs::remove_dir_all(&moved.place).and_then(|()| fs::rename(&volume, &moved.place)).unwrap();
     let _archive = rig.spawn(0);
+    alarm_becomes(rig, 0, 0).await;
     assert_whole(rig, &payments).await;
+}
+
+#[tokio::test]
+async fn no_index_is_built_from_all_history_because_a_volume_is_late() {
+    let (moved, archives) = Moved::at(None, 0).await;
+    moved.lets_go_of_all().await;
+    drop(archives);
+    fs::remove_dir_all(moved.rig.data(0).join("index")).unwrap();
+    fs::remove_dir_all(&moved.place).and_then(|()| fs::create_dir(&moved.place)).unwrap();
+    let mut archive = moved.rig.spawn(0);
+    assert!(!eventually("it exits", async || archive.0.try_wait().unwrap()).await.success());
 }
 
 /// A copy of a running archive has such a file.
