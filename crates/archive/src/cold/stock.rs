@@ -47,6 +47,10 @@ impl Store {
     /// losing things. So nothing more is left to it alone.
     pub(super) fn check_cold_is_whole(&self) -> io::Result<()> {
         let Some(tier) = self.journal.tier.as_ref().filter(|tier| tier.has_cold()) else { return Ok(()) };
+        // A salvage moves periods before anything else has taken stock.
+        if matches!(*self.cold.stock.lock(), Stock::Unknown) {
+            take(self, tier)?;
+        }
         match &*self.cold.stock.lock() {
             Stock::Lacks(periods) if !periods.iter().any(|it| tier.is_cold(it)) => Ok(()),
             _ => Err(io::Error::other("it may lack some history, so no more periods leave the local disk")),
