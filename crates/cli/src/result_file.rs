@@ -1,7 +1,7 @@
-//! A file that a command is told to write a receipt, a proof or a report to.
+//! A file that a command is told to write its result to.
 //!
-//! It replaces only what the program can make again, so a name that was typed by mistake costs no key and no batch. That is
-//! checked before anything is paid.
+//! It replaces only an earlier result of its [`Kind`], so a name that was typed by mistake costs no key and no batch. A command
+//! that pays checks that first.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
@@ -9,10 +9,42 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tallyline_paperwork::report;
-use tallyline_protocol::ProofFile;
-use tallyline_service::write_atomic;
+use tallyline_protocol::{ProofFile, pasted};
+use tallyline_service::{load_network, write_atomic};
 
 use crate::exit::Usage;
+
+/// What a command writes.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    /// A proof or a batch's report. The wallet can give either again.
+    Outcome,
+    QrCode,
+    Draft,
+    Network,
+}
+
+impl Kind {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Outcome => "receipt or report",
+            Self::QrCode => "SVG picture",
+            Self::Draft => "amendment",
+            Self::Network => "network file",
+        }
+    }
+
+    /// Whether the file at `path`, which begins with `head`, is one.
+    fn has(self, path: &Path, head: &[u8]) -> bool {
+        let says = |word| String::from_utf8_lossy(&pasted::file(head)).contains(word);
+        match self {
+            Self::Outcome => head.starts_with(&ProofFile::MAGIC) || report::is_report(head),
+            Self::QrCode => says("<svg"),
+            Self::Draft => says("\"amendment\""),
+            Self::Network => load_network(path).is_ok(),
+        }
+    }
+}
 
 /// A place that was free for a result when it was claimed.
 pub struct ResultFile {
@@ -23,7 +55,7 @@ pub struct ResultFile {
 
 impl ResultFile {
     /// Fails unless the file is new, empty, a pipe, a device or an earlier result, and can be written.
-    pub fn claim(name: &Path) -> Result<Self> {
+    pub fn claim(name: &Path, kind: Kind) -> Result<Self> {
         let unusable = |error| Usage(format!("cannot write {}: {error}", name.display()));
         if name.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir()) {
             return Ok(Self { path: name.to_owned(), holds_a_report: false });
@@ -33,22 +65,22 @@ impl ResultFile {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             read => _ = read.map_err(unusable)?,
         }
-        let holds_a_report = report::is_report(&head);
         ensure!(
-            holds_a_report || head.is_empty() || head.starts_with(&ProofFile::MAGIC),
+            head.is_empty() || kind.has(&path, &head),
             Usage(format!(
-                "{} is neither a receipt nor a report, so it is not replaced; remove it, or name another file",
-                name.display()
+                "{} is no {}, so it is not replaced; remove it, or name another file",
+                name.display(),
+                kind.name()
             ))
         );
-        let claimed = Self { path, holds_a_report };
+        let claimed = Self { path, holds_a_report: report::is_report(&head) };
         tempfile::tempfile_in(claimed.folder()).map_err(unusable)?;
         Ok(claimed)
     }
 
     /// Claims the place again, and writes the result. A failure is no bad usage, since something may have been paid by now.
-    pub fn write_to(name: &Path, contents: &[u8]) -> Result<()> {
-        let file = Self::claim(name).map_err(|error| anyhow!("{error}"))?;
+    pub fn write_to(name: &Path, kind: Kind, contents: &[u8]) -> Result<()> {
+        let file = Self::claim(name, kind).map_err(|error| anyhow!("{error}"))?;
         Ok(file.or_in_place(write_atomic(&file.path, contents), contents)?)
     }
 
@@ -80,12 +112,30 @@ impl ResultFile {
 
 #[cfg(test)]
 mod tests {
+    use tallyline_protocol::sample::Sample;
+
     use super::*;
+
+    #[test]
+    fn a_result_replaces_only_its_own_kind() {
+        let (file, network) = (tempfile::NamedTempFile::new().unwrap(), Sample::new(1, 6).network.to_toml());
+        let kinds = [Kind::Outcome, Kind::QrCode, Kind::Draft, Kind::Network];
+        let samples =
+            ["TLY1…", "<?xml version='1.0'?><svg/>", "{\n  \"amendment\": {}}", &network, "secret = '07'"];
+        for (at, kind) in kinds.into_iter().enumerate() {
+            for (other, sample) in samples.into_iter().enumerate() {
+                std::fs::write(&file, sample).unwrap();
+                let is_written = ResultFile::write_to(file.path(), kind, b"new").is_ok();
+                let now = std::fs::read_to_string(&file).unwrap();
+                assert_eq!((is_written, &*now), if at == other { (true, "new") } else { (false, sample) });
+            }
+        }
+    }
 
     #[test]
     fn a_file_that_can_be_neither_replaced_nor_removed_is_written_in_place() {
         let mounted = tempfile::NamedTempFile::new().unwrap();
-        let file = ResultFile::claim(mounted.path()).unwrap();
+        let file = ResultFile::claim(mounted.path(), Kind::Outcome).unwrap();
         for contents in [&b"a report"[..], b""] {
             file.or_in_place(Err(ErrorKind::ResourceBusy.into()), contents).unwrap();
             assert_eq!(std::fs::read(mounted.path()).unwrap(), contents);

@@ -81,7 +81,7 @@ fn read_sheet(
     has_total: bool,
 ) -> Result<Batch, Faults> {
     let in_decimals = amounts::column(currency);
-    let sheet = Sheet::new(file, &["address", "iban", "amount", "amount_minor", &in_decimals, "reference"])?;
+    let sheet = Sheet::new(file, &["address", "iban", "amount_minor", &in_decimals, "reference"])?;
     if sheet.has_more_rows_than(MAX_TRANSFERS) {
         return Err(too_many().into());
     }

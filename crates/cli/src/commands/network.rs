@@ -12,9 +12,10 @@ use tallyline_protocol::{
     Amount, AuditorInfo, BankIndex, BankInfo, BankOutflow, Currency, DeliveryInfo, Network, NetworkFile,
     Outflow, Quorum, ServiceInfo, Times, ValidatorInfo,
 };
-use tallyline_service::{config, load_network, write_atomic};
+use tallyline_service::{config, load_network};
 
 use crate::exit::Usage;
+use crate::result_file::{Kind, ResultFile};
 
 pub const EXAMPLES: &str = "Examples:
   tallyline network assemble --name nordic --currency EUR --outflow-an-hour 500000000 --out network.toml parts/*.toml
@@ -192,7 +193,8 @@ pub fn run(args: Args) -> Result<()> {
     match args {
         Args::Assemble(args) => {
             let network = assemble(&args)?;
-            write_atomic(&args.out, network.to_toml()).with_context(|| args.out.display().to_string())?;
+            ResultFile::write_to(&args.out, Kind::Network, network.to_toml().as_bytes())
+                .with_context(|| args.out.display().to_string())?;
             show(&args.out, args.json)
         }
         Args::Show { network, json } => show(&network, json),

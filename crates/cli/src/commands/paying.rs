@@ -11,7 +11,7 @@ use tallyline_protocol::{DeathProof, Network, PayBack, ProofFile, Reference};
 use tallyline_wallet::{Declined, Error, Fate, Pending, Wait, Wallet, WalletOptions};
 pub use tallyline_wallet::{HAND_OVER, time_to_linger};
 
-use crate::result_file::ResultFile;
+use crate::result_file::{Kind, ResultFile};
 use crate::wallets::{RouteArgs, WalletLocation};
 
 /// Whoever has waited this long may soon press Ctrl-C, and pay again.
@@ -35,7 +35,7 @@ pub struct Paying {
 impl Paying {
     /// Opens the wallet without sending anything, so that a payment which this command repeats is still open when it is looked for.
     pub async fn open(&self, network: &Arc<Network>) -> Result<Wallet> {
-        self.receipt.as_deref().map(ResultFile::claim).transpose()?;
+        self.receipt.as_deref().map(|name| ResultFile::claim(name, Kind::Outcome)).transpose()?;
         let options = WalletOptions { resume: false, ..self.sending.options(network) };
         self.location.open(network, options).await
     }
@@ -94,12 +94,13 @@ impl Paying {
             println!("  id     {id}\n  votes  {votes} of {validators}, verified");
         }
         if let Some(path) = &self.receipt {
-            ResultFile::write_to(path, &Fate::Paid(paid).proof().encode(network)).with_context(|| {
-                format!(
-                    "the payment is final, but {} was not written; use `tallyline wallet proof`",
-                    path.display()
-                )
-            })?;
+            ResultFile::write_to(path, Kind::Outcome, &Fate::Paid(paid).proof().encode(network))
+                .with_context(|| {
+                    format!(
+                        "the payment is final, but {} was not written; use `tallyline wallet proof`",
+                        path.display()
+                    )
+                })?;
         }
         if !wallet.linger(began).await {
             eprintln!(
@@ -115,7 +116,8 @@ impl Paying {
             println!("{}", json!({"error": "dead", "id": id, "state": "dead"}));
         }
         let write = |path: &&PathBuf| {
-            ResultFile::write_to(path, &ProofFile::Death(proof.clone()).encode(network)).is_ok()
+            ResultFile::write_to(path, Kind::Outcome, &ProofFile::Death(proof.clone()).encode(network))
+                .is_ok()
         };
         let place = match self.receipt.as_ref().filter(|_| has_deadline).filter(write) {
             Some(path) => format!("The proof of its death is in {}", path.display()),

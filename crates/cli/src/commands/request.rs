@@ -10,12 +10,13 @@ use qrcode::QrCode;
 use qrcode::render::{svg, unicode};
 use serde_json::json;
 use tallyline_protocol::{Amount, Network, PROMISED, PaymentRequest, Timestamp};
-use tallyline_service::{Clock, SystemClock, write_atomic};
+use tallyline_service::{Clock, SystemClock};
 use tallyline_wallet::{Error, Inquirer, Mark, RequestState, Standing, Till};
 use tokio::time::timeout;
 
 use super::paying::explain;
 use crate::exit::Usage;
+use crate::result_file::{Kind, ResultFile};
 use crate::tills;
 use crate::wallets::WalletLocation;
 
@@ -91,7 +92,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let code = QrCode::new(request.to_uri(&network))?;
     if let Some(path) = &args.qr {
-        write_atomic(path, code.render::<svg::Color>().build())
+        ResultFile::write_to(path, Kind::QrCode, code.render::<svg::Color>().build().as_bytes())
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     if till.is_some() {

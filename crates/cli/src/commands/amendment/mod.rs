@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use self::draft::{DraftArgs, describe};
 use super::network::PublicPart;
 use crate::exit::Usage;
+use crate::result_file::{Kind, ResultFile};
 
 /// A connection, a check and a sync, at a node on the other side of the world.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -204,7 +205,7 @@ fn read(network: &Network, path: &Path) -> Result<SignedDraft> {
 }
 
 fn write(network: &Network, signed: &SignedDraft, path: &Path, json: bool) -> Result<()> {
-    write_atomic(path, serde_json::to_string_pretty(signed)? + "\n")
+    ResultFile::write_to(path, Kind::Draft, (serde_json::to_string_pretty(signed)? + "\n").as_bytes())
         .with_context(|| path.display().to_string())?;
     let (amendment, has, needs) =
         (&signed.amendment, signed.supporters_at(SystemClock.now()), network.quorum().size());

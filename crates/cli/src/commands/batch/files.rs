@@ -13,7 +13,7 @@ use tallyline_protocol::Currency;
 use tallyline_service::{Clock, SystemClock};
 
 use crate::exit::Usage;
-use crate::result_file::ResultFile;
+use crate::result_file::{Kind, ResultFile};
 
 pub struct Files {
     pub batch: PathBuf,
@@ -51,7 +51,7 @@ impl Files {
             !self.directory.iter().chain([&self.batch]).any(is_input),
             Usage(format!("the report cannot replace {}; give it a file of its own", name.display()))
         );
-        ResultFile::claim(name)?.withdraw_report()
+        ResultFile::claim(name, Kind::Outcome)?.withdraw_report()
     }
 
     pub fn write_report(&self, batch: &Batch, statuses: &[Status], currency: &Currency) -> Result<()> {
@@ -60,7 +60,7 @@ impl Files {
             true => report::pain002(batch, statuses, currency, SystemClock.now()),
             false => report::csv(batch, statuses),
         };
-        ResultFile::write_to(name, &report).with_context(|| {
+        ResultFile::write_to(name, Kind::Outcome, &report).with_context(|| {
             format!("{} was not written; run the batch again, which pays nothing twice", name.display())
         })
     }

@@ -17,7 +17,7 @@ use tallyline_wallet::{Error, Fate, Mark, Wallet, WalletOptions};
 use super::paying::explain;
 use super::untold::Untold;
 use crate::exit::Usage;
-use crate::result_file::ResultFile;
+use crate::result_file::{Kind, ResultFile};
 use crate::wallets::RouteArgs;
 
 pub const EXAMPLES: &str = "Examples:
@@ -235,7 +235,7 @@ async fn proof(common: &CommonArgs, id: PaymentId, file: &std::path::Path, relea
         true => release_proof(&wallet, &outgoing.payment.terms).await?,
         false => wallet.fate(id).await?.proof(),
     };
-    ResultFile::write_to(file, &proof.encode(network))
+    ResultFile::write_to(file, Kind::Outcome, &proof.encode(network))
         .with_context(|| format!("cannot write {}", file.display()))?;
     common.show(&wallet, &outgoing);
     Ok(())
