@@ -223,7 +223,8 @@ async fn report_long_waits(wallet: &Wallet, pending: &Pending) -> Infallible {
             Some(_) => {
                 eprintln!("No receipt yet: {wait}. It may still go through, and Ctrl-C does not call it off.")
             }
-            None => eprintln!("Nothing new is signed yet: {wait}."),
+            // The bill may have a payment all the same: one that is being called off, or another device's.
+            None => eprintln!("Waiting to sign: {wait}. Do not take the bill for unpaid meanwhile."),
         }
     }
 }

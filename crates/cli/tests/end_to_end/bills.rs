@@ -265,3 +265,16 @@ fn a_bill_is_refused_for_the_daily_limit_only_if_that_stops_it() {
         assert!(refusal.contains(expected), "{refusal}");
     }
 }
+
+#[test]
+fn a_bill_whose_payment_is_being_called_off_is_not_said_to_be_unsigned() {
+    let mut rig = Rig::whole();
+    rig.wallet("alice", "balance");
+    rig.kill(Role::Validator, 0..2);
+    let pay = |seconds| rig.pay(&format!("--amount 5 --reference rent --timeout-s {seconds}")).expect(1);
+    let said: Value = serde_json::from_str(&pay(1).stdout).unwrap();
+    rig.run(&format!("wallet cancel --dir . --name alice --timeout-s 1 {}", said["id"].as_str().unwrap()))
+        .expect(1);
+    let said = pay(3).stderr;
+    assert!(said.contains("It is saved") && !said.contains("Nothing"), "{said}");
+}
