@@ -204,7 +204,7 @@ pub enum Declined {
     #[error("that is a pay-back's reference, and only a refund may use one")]
     ReservedReference,
     #[error(
-        "the payment was to another account, or is itself a pay-back or a cancel, so it cannot be paid back"
+        "the payment was to another account, or is a deposit, a pay-back or a cancel, so it cannot be paid back"
     )]
     NotRefundable,
     #[error("only {left} of the payment is left to pay back")]

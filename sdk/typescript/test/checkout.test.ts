@@ -16,6 +16,7 @@ import {
   type TillOptions,
   type Wallet,
 } from "@tallyline/sdk";
+import { treasuryOf } from "../src/protocol/account.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { EMPTY, liar, says } from "./liar.js";
 import { network as otherNetwork } from "./vectors.js";
@@ -321,6 +322,9 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await rejects(wallet.refund(paid), { code: "too_much" });
     await has(payer, 1000n);
     await rejects(payer.refund(part), { code: "not_refundable" });
+    const terms = { ...paid.payment.terms, payer: treasuryOf(wallet.account) };
+    const deposit = { ...paid, payment: { ...paid.payment, terms } };
+    await rejects(wallet.refund(deposit), { code: "not_refundable" });
   });
 
   test("refunds nothing twice from a backup when one archive is down and the other lists nothing", async (t) => {

@@ -388,7 +388,9 @@ fn refunds_never_exceed_the_payment_even_from_a_backup_and_are_not_refunded() {
     assert_eq!(refund(&rig, "--timeout-s 100").json()["amount"], 40);
     refund(&rig, "").expect(1);
     rig.assert_spendable("alice", START);
-    for payment in [id, text(&first["id"])] {
+    let listed = rig.wallet("alice", "list --direction in");
+    let deposit = listed.iter().find(|it| it["amount"] == START).expect("her opening deposit is listed");
+    for payment in [id, text(&first["id"]), text(&deposit["id"])] {
         let refusal = rig.run(&format!("refund --dir . --name alice --payment {payment}")).expect(1).stderr;
         assert!(refusal.contains("cannot be paid back"), "{refusal}");
     }

@@ -2,6 +2,7 @@
 
 import { hex } from "@scure/base";
 import { ensure } from "../error.js";
+import { treasuryOf } from "./account.js";
 import type { Hex } from "./codec.js";
 import { isCancel, type Terms } from "./payment.js";
 
@@ -31,6 +32,7 @@ export function payBackOf({ reference }: Pick<Terms, "reference">): PayBack | un
   return original ? { original, number: Number.parseInt(number, 16) } : undefined;
 }
 
+/** It is no cancel, pay-back or deposit. A deposit's would go to the treasury and stay there. */
 export function canBePaidBack(terms: Terms): boolean {
-  return !isCancel(terms) && !payBackOf(terms);
+  return !isCancel(terms) && terms.payer !== treasuryOf(terms.payer) && !payBackOf(terms);
 }

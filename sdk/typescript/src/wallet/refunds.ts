@@ -49,7 +49,7 @@ export class RefundTask implements Task {
     ensure(
       canBePaidBack(original.terms),
       "not_refundable",
-      `payment ${original.id} is itself a pay-back, or a cancel`,
+      `payment ${original.id} is a deposit, a pay-back or a cancel`,
     );
     if (refund.amount !== undefined) ensureAmount(refund.amount);
     ensure(
