@@ -14,7 +14,7 @@ use crate::dates::Vouched;
 use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal, account_tag};
 use crate::recent::Recent;
-use crate::undecided::OpenPayments;
+use crate::undecided::{OpenPayments, Register};
 use crate::unheard::Recall;
 
 /// The writer changes the journal, then the index, then the summary. A reader that looks at the summary first
@@ -33,6 +33,7 @@ pub(crate) struct Store {
     /// How far it had caught up when it last announced the quorums in its logs. The summary's heads move a moment before that.
     pub announced_up_to: Mutex<Timestamp>,
     pub open_payments: Mutex<OpenPayments>,
+    pub register: Mutex<Register>,
     pub vouched: RwLock<Vouched>,
     pub recent: RwLock<Recent>,
     pub recall: RwLock<Recall>,
@@ -104,6 +105,7 @@ impl Store {
             cold,
             summary: RwLock::new(summary),
             open_payments: Mutex::default(),
+            register: Mutex::new(Register::new()),
             vouched: RwLock::default(),
             recent: RwLock::default(),
             recall: RwLock::default(),

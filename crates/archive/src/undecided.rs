@@ -1,74 +1,187 @@
 //! The payments that may be final, and that no feed lists yet.
 //!
-//! A roll call leaves out the logs that are slow or out of reach, and a receipt may have votes in those. So a fresh feed names each
-//! payment that they could complete, and only the answers about its two accounts need wait for it.
+//! A roll call leaves out the logs that are slow or out of reach, and a liar may keep a vote out of its log. A receipt may have such
+//! votes. So a fresh feed says whether the bank, and each account that it names, has a payment that they could complete.
 //!
 //! The writer notes every open bundle that an honest validator has stamped, or that shares a payment with other bundles which one has.
-//! So liars alone can add nothing here.
+//! So liars alone can add nothing here. A question first files the transfers of the bundles that have changed, under their banks and
+//! accounts, and then reads only its own. So the writer reads no payment, each is filed once however many banks ask, and what one
+//! customer leaves open costs the questions about others nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tallyline_api::archive::{MAX_UNDECIDED, Undecided};
-use tallyline_protocol::{BankIndex, Choice, Kind, Sequence, ValidatorSet};
+use tallyline_api::archive::{KeyPrefix, NamedAccounts, Undecided};
+use tallyline_protocol::{Account, BankIndex, Choice, Kind, Payment, Sequence, ValidatorSet, random};
 
-use crate::address::{Address, Bitmap};
+use crate::address::{Address, Bitmap, Location, without};
 use crate::error::Result;
 use crate::query::QueryContext;
+use crate::store::Store;
 use crate::tally::confirms;
 
-/// A search gives up after so many bundles, which take about a tenth of a second. Only an outage leaves so many open.
-const MAX_BUNDLES: usize = 2048;
+/// A question looks up the votes of so many payments for its bank, and of as many for its accounts together, but of some for each.
+/// Any beyond those count as undecided.
+const LOOKUPS: usize = 512;
+const LOOKUPS_FOR_EACH: usize = 8;
+
+/// A whole bank, or one of its accounts.
+type Subject = (BankIndex, Option<KeyPrefix>);
 
 /// The writer takes a payment out only once a feed shows it, and moves `next` only once it has put in what those records stamp.
 #[derive(Default)]
 pub(crate) struct OpenPayments {
     /// How far each log has been taken into account.
     pub next: Vec<Sequence>,
-    bundles: BTreeMap<Address, Bitmap>,
+    bundles: BTreeMap<Address, Noted>,
+    /// The bundles of which the [`Register`] has yet to hear the latest.
+    changed: BTreeSet<Address>,
+}
+
+#[derive(Default)]
+struct Noted {
+    open: Bitmap,
+    /// If so, it is kept until the register has heard that it is closed.
+    is_registered: bool,
+}
+
+/// The open transfers, by bank and by account. Only questions use it.
+pub(crate) struct Register {
+    /// An archive that is restored gives its payments other places.
+    run: u64,
+    /// The changes that have been taken from the writer, and not made yet.
+    due: BTreeMap<Address, Bitmap>,
+    filed: BTreeMap<Address, Filed>,
+    rows: BTreeSet<(Subject, Location)>,
+}
+
+#[derive(Default)]
+struct Filed {
+    open: Bitmap,
+    /// The position of each transfer among those, with its payer and its payee.
+    transfers: Vec<(usize, [(BankIndex, KeyPrefix); 2])>,
 }
 
 impl OpenPayments {
     pub fn holds(&self, bundle: Address) -> bool {
-        self.bundles.contains_key(&bundle)
+        self.bundles.get(&bundle).is_some_and(|it| !it.open.is_empty())
     }
 
     pub fn set(&mut self, bundle: Address, open: Bitmap) {
-        _ = if open.is_empty() { self.bundles.remove(&bundle) } else { self.bundles.insert(bundle, open) };
+        let noted = self.bundles.entry(bundle).or_default();
+        if open.is_empty() && !noted.is_registered {
+            self.bundles.remove(&bundle);
+            self.changed.remove(&bundle);
+        } else if noted.open != open {
+            noted.open = open;
+            self.changed.insert(bundle);
+        }
+    }
+
+    fn take_changes(&mut self) -> Vec<(Address, Bitmap)> {
+        let take = |bundle| {
+            let noted = self.bundles.get_mut(&bundle).expect("a bundle is kept while it has a change");
+            noted.is_registered = true;
+            let open = noted.open.clone();
+            if open.is_empty() {
+                self.bundles.remove(&bundle);
+            }
+            (bundle, open)
+        };
+        std::mem::take(&mut self.changed).into_iter().map(take).collect()
     }
 }
 
+impl Register {
+    pub fn new() -> Self {
+        let run = u64::from_be_bytes(random::value());
+        Self { run, due: BTreeMap::new(), filed: BTreeMap::new(), rows: BTreeSet::new() }
+    }
+
+    /// Makes every change that the writer has noted. After an error, the next call goes on from there.
+    fn catch_up(&mut self, store: &Store) -> Result<()> {
+        let changes = store.open_payments.lock().take_changes();
+        self.due.extend(changes);
+        while let Some((bundle, open)) = self.due.first_key_value().map(|(&at, open)| (at, open.clone())) {
+            let new = self.filed.get(&bundle).map_or_else(|| open.clone(), |it| without(&open, &it.open));
+            if !new.is_empty() {
+                self.file(bundle, &new, store.contents(bundle)?.payments());
+            }
+            self.keep_only(bundle, open);
+            self.due.pop_first();
+        }
+        Ok(())
+    }
+
+    fn file(&mut self, bundle: Address, new: &Bitmap, payments: &[Payment]) {
+        let filed = self.filed.entry(bundle).or_default();
+        // A cancel moves no money, and a payment of format 1 gets no more votes. Either may stay open for good.
+        for index in new.iter().filter(|&index| payments[index].terms.kind() == Kind::Transfer) {
+            let terms = &payments[index].terms;
+            let sides = [terms.payer, terms.payee].map(|Account { bank, key }| (bank, KeyPrefix::from(&key)));
+            self.rows.extend(subjects(sides).map(|subject| (subject, bundle.location(index))));
+            filed.transfers.push((index, sides));
+        }
+    }
+
+    fn keep_only(&mut self, bundle: Address, open: Bitmap) {
+        let Some(mut filed) = self.filed.remove(&bundle) else { return };
+        for (index, sides) in filed.transfers.extract_if(.., |(index, _)| !open.contains(*index)) {
+            subjects(sides).for_each(|subject| _ = self.rows.remove(&(subject, bundle.location(index))));
+        }
+        if !open.is_empty() {
+            self.filed.insert(bundle, Filed { open, ..filed });
+        }
+    }
+
+    /// Up to `most` of a subject's oldest open transfers, and its newest.
+    fn open(&self, subject: Subject, most: usize) -> Option<(Vec<Location>, Location)> {
+        let rows = self.rows.range((subject, Location(0))..=(subject, Location(u64::MAX))).map(|row| row.1);
+        Some((rows.clone().take(most).collect(), rows.clone().next_back()?))
+    }
+}
+
+fn subjects(sides: [(BankIndex, KeyPrefix); 2]) -> impl Iterator<Item = Subject> {
+    sides.into_iter().flat_map(|(bank, prefix)| [(bank, None), (bank, Some(prefix))])
+}
+
 impl QueryContext<'_> {
-    /// The payments of a bank's accounts that votes in the `unheld` logs could confirm, or `None` if there are too many to tell.
-    /// A feed that is read afterwards lists every other one that has its quorum in the logs.
-    pub fn undecided(&mut self, bank: BankIndex, unheld: ValidatorSet) -> Result<Option<Vec<Undecided>>> {
-        let open = self.store.open_payments.lock();
-        if open.bundles.len() > MAX_BUNDLES {
-            return Ok(None);
-        }
-        let (bundles, mut found) = (open.bundles.clone(), Vec::new());
-        drop(open);
-        for location in bundles.iter().flat_map(|(bundle, open)| open.iter().map(|it| bundle.location(it))) {
-            let terms = self.payment(location)?.terms;
-            let accounts = [terms.payer, terms.payee].into_iter().filter(|it| it.bank == bank);
-            // A cancel moves no money, and a payment of format 1 gets no more votes. Either may stay open for good.
-            if terms.kind() == Kind::Transfer
-                && accounts.clone().next().is_some()
-                && let Some(known) = self.find_at(location)?
-                && known.tally.counts().any(|count| {
-                    let [yes, no] = [Choice::Yes, Choice::No].map(|it| known.tally.voters(count.round, it));
-                    confirms(self.quorum, (yes | (unheld - no)).len())
-                })
-            {
-                found.extend(accounts.map(|account| Undecided {
-                    id: known.id,
-                    account,
-                    issued_at: terms.issued_at,
-                }));
+    /// An item for the bank and for each named account, if it has a payment that votes which the archive lacks could confirm. A feed that
+    /// is read afterwards lists every other one that has a receipt.
+    pub fn undecided(
+        &mut self,
+        bank: BankIndex,
+        named: &NamedAccounts,
+        unheld: ValidatorSet,
+    ) -> Result<Vec<Undecided>> {
+        let share = LOOKUPS_FOR_EACH.max(LOOKUPS / named.0.len().max(1));
+        let asked = [(None, LOOKUPS)].into_iter().chain(named.0.iter().map(|&it| (Some(it), share)));
+        let mut register = self.store.register.lock();
+        register.catch_up(self.store)?;
+        let open = |(prefix, lookups)| Some((prefix, lookups, register.open((bank, prefix), lookups + 1)?));
+        let (run, subjects) = (Some(register.run), Vec::from_iter(asked.filter_map(open)));
+        drop(register);
+        let mut items = Vec::new();
+        for (prefix, lookups, (oldest, newest)) in subjects {
+            for (looked_up, location) in oldest.into_iter().enumerate() {
+                if looked_up == lookups || self.may_be_final(location, unheld)? {
+                    items.push(Undecided { prefix, run, oldest: location.0, newest: newest.0 });
+                    break;
+                }
             }
-            if found.len() > MAX_UNDECIDED {
-                return Ok(None);
+            // If the bank has none, nor has any of its accounts.
+            if items.is_empty() {
+                break;
             }
         }
-        Ok(Some(found))
+        Ok(items)
+    }
+
+    /// Whether some round has a quorum, with a yes from each `unheld` log that shows no no, and a hidden one from each liar.
+    fn may_be_final(&mut self, location: Location, unheld: ValidatorSet) -> Result<bool> {
+        let Some(known) = self.find_at(location)? else { return Ok(false) };
+        Ok(known.tally.counts().any(|count| {
+            let [yes, no] = [Choice::Yes, Choice::No].map(|it| known.tally.voters(count.round, it));
+            confirms(self.quorum, (yes | (unheld - no)).len() + self.quorum.byzantine())
+        }))
     }
 }

@@ -16,6 +16,8 @@ pub struct Knowledge {
     pub read_until: Timestamp,
     /// Whether a majority of the archives have been read to their ends since the request came.
     pub is_current: bool,
+    /// Whether they have a payment that may be final, and that they cannot list yet.
+    pub has_undecided: bool,
 }
 
 impl Knowledge {

@@ -14,14 +14,13 @@ use tallyline_protocol::{
 };
 use utoipa::{IntoParams, ToSchema};
 
+use super::{NamedAccounts, Undecided};
 use crate::text::Base64;
 
 /// No honest page comes near this length, in JSON.
 pub const MAX_FEED_PAGE_BYTES: usize = 24 << 20;
 /// Nor does any have this many proofs or void votes, each of which takes hundreds of bytes.
 const MAX_PROOFS: usize = 1 << 16;
-/// An archive that would have to name more [`Undecided`] payments does not call its page fresh.
-pub const MAX_UNDECIDED: usize = 1 << 14;
 
 /// Asks for the next page of a bank's feed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -43,6 +42,11 @@ pub struct FeedQuery {
     /// Asks for a page that is `fresh`, which may take 2 s more.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub fresh: bool,
+    /// With `fresh`: up to 256 of the bank's accounts, about which `undecided` is to tell. It has the first eight bytes of each one's key,
+    /// in hex, with nothing between them.
+    #[serde(default, with = "crate::text", skip_serializing_if = "NamedAccounts::is_empty")]
+    #[param(value_type = Option<String>, pattern = "^([0-9a-f]{16}){0,256}$")]
+    pub accounts: NamedAccounts,
 }
 
 /// Confirmed payments to and from a bank's accounts, and votes for void payments from them.
@@ -62,7 +66,8 @@ pub struct FeedPage {
     /// It is false unless that was asked for.
     #[serde(default)]
     pub fresh: bool,
-    /// If it is `fresh`: the payments that the feeds do not list yet, and that may have been final when the question came.
+    /// If it is `fresh`: an item for the bank, and for each account that the question named, if that has a payment which the feeds do not list
+    /// yet, and which may have been final when the question came.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub undecided: Vec<Undecided>,
     /// Most of the confirmed payments, as an extract in its wire encoding.
@@ -76,20 +81,6 @@ pub struct FeedPage {
     /// If only ids were asked for: the list of them, in its wire encoding.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub named: Option<Base64>,
-}
-
-/// A payment that has a quorum, or that votes in the logs which the archive is not level with could give one.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Undecided {
-    /// The payment's id.
-    #[schema(value_type = String)]
-    pub id: PaymentId,
-    /// Its payer or its payee. It is named once for each of those that is at this bank.
-    #[schema(value_type = String)]
-    pub account: Account,
-    /// The date that its payer gave it.
-    #[schema(value_type = u64)]
-    pub issued_at: Timestamp,
 }
 
 /// What a [`FeedPage`] proves. A lying archive may still repeat or omit payments, or give another bank's.

@@ -41,10 +41,11 @@ mod positions;
 mod settled;
 mod status;
 mod survey;
+mod undecided;
 
 pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, SearchQuery};
 pub use expiry::{Awaited, ExpiryQuery, MAX_EXPIRIES, RequestState, Unpaid};
-pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES, MAX_UNDECIDED, Undecided};
+pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
 pub use passes::{MAX_PASSES, PassStanding};
 pub use payments::{
@@ -57,6 +58,7 @@ pub use status::{Gap, OutageWord, Status, ValidatorStatus};
 pub use survey::{MAX_SURVEYED, Reached, Survey, Surveyed, SurveyedLine};
 pub use tallyline_service::amendments::Amended;
 pub use tallyline_service::http::MAX_CURSOR_BYTES;
+pub use undecided::{KeyPrefix, MAX_NAMED_ACCOUNTS, NamedAccounts, Undecided};
 
 /// A stream of incoming payments is never silent for longer than this, so that a client can tell a dead connection.
 pub const KEEP_ALIVE: std::time::Duration = std::time::Duration::from_secs(15);

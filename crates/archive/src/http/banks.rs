@@ -7,7 +7,7 @@ use axum::extract::{ConnectInfo, Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use tallyline_api::archive::{
-    FeedPage, FeedQuery, MAX_SURVEYED, Position, Positions, Survey, Surveyed, Undecided,
+    FeedPage, FeedQuery, MAX_SURVEYED, NamedAccounts, Position, Positions, Survey, Surveyed, Undecided,
 };
 use tallyline_protocol::BankIndex;
 use tallyline_service::Problem;
@@ -95,9 +95,17 @@ fn known_bank(frontend: &Frontend, amendments: &Amendments, bank: u16) -> Answer
 }
 
 /// The bank's payments that may have been final when this was called, and that a later read of its feeds may lack.
-async fn undecided_once_level(frontend: &Frontend, bank: BankIndex) -> Option<Vec<Undecided>> {
+async fn undecided_once_level(
+    frontend: &Frontend,
+    bank: BankIndex,
+    named: &NamedAccounts,
+) -> Option<Vec<Undecided>> {
     let unheld = frontend.roll_call.catch_up_with_a_quorum(&frontend.store, FRESH_WAIT).await?;
-    frontend.read(Pool::Surveys, |store| QueryContext::new(store).undecided(bank, unheld)).await.ok()?.held()
+    frontend
+        .read(Pool::Surveys, |store| QueryContext::new(store).undecided(bank, named, unheld))
+        .await
+        .ok()
+        .map(Finding::held)
 }
 
 async fn long_poll<F: Future<Output = Answer<Turn>>>(
@@ -110,7 +118,8 @@ async fn long_poll<F: Future<Output = Answer<Turn>>>(
     let mut cursor = parse_cursor(query.cursor.as_deref())?;
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS).into());
     let began = Instant::now();
-    let undecided = if query.fresh { undecided_once_level(frontend, bank).await } else { None };
+    let undecided =
+        if query.fresh { undecided_once_level(frontend, bank, &query.accounts).await } else { None };
     loop {
         let turn = turn().await?;
         let ((page, has_news), readiness) =

@@ -95,6 +95,10 @@ impl Writer {
         indexer.replay()?;
         // A quorum whose outcome was lost leaves its bundle open, so the review queue finds it again.
         indexer.update_review_queue(Duration::ZERO)?;
+        // A parked bundle too may hold a payment that is final.
+        for row in store.index.parked.walk([0]..=[u64::MAX]) {
+            indexer.note_open_payments(Address(row?.0[0]))?;
+        }
 
         let end = store.summary.read().end;
         let appender = journal.append_from(end, sizes.period_kib.max(1).saturating_mul(1024))?;

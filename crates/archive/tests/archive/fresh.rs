@@ -1,10 +1,8 @@
 //! Answers that lack nothing from before their question, however briefly the archive has lagged.
 
-use std::collections::BTreeSet;
-
-use tallyline_api::archive::{FeedPage, History, PaymentStatus, Proof};
+use tallyline_api::archive::{FeedPage, History, KeyPrefix, PaymentStatus, Proof, Undecided};
 use tallyline_api::text::Base64;
-use tallyline_protocol::{BankIndex, ProofFile, Reference, Terms};
+use tallyline_protocol::{BankIndex, ProofFile, Reference, Stamp, Terms};
 
 use crate::rig::{Rig, eventually};
 
@@ -33,7 +31,7 @@ async fn no_fresh_list_lacks_a_payment_that_had_a_receipt() {
     // The validators answer, but the archive cannot take their records, for lack of a body.
     let bundle = rig.committee.bundle(vec![rent(1)]).root();
     rig.committee.forget_bodies();
-    let stamp = tallyline_protocol::Stamp { bundle, ballot: Default::default() };
+    let stamp = Stamp { bundle, ballot: Default::default() };
     (1..6).for_each(|voter| rig.committee.seal(voter, vec![stamp.clone()]));
     assert_eq!(fresh(&outgoing).await, None);
 
@@ -81,30 +79,76 @@ async fn no_feed_is_fresh_while_too_few_logs_are_in_reach_to_confirm_a_payment()
     }
 }
 
-/// Validator 0 is out of reach, and may have cast the fifth vote. Validator 1 has yet to vote.
+/// What a fresh feed says of a wallet, and of its whole bank, and how many payments it lists.
+async fn undecided(rig: &Rig, wallet: u64) -> (Option<Undecided>, Option<Undecided>, usize) {
+    let (bank, prefix) = (rig.account(wallet).bank, KeyPrefix::from(&rig.account(wallet).key));
+    let path = format!("/v1/banks/{bank}/feed?fresh=true&wait_ms=0&accounts={prefix}");
+    let fresh = async || rig.get::<FeedPage>(&path).await.ok().filter(|page| page.fresh);
+    let page = eventually("the feed is fresh", fresh).await;
+    let [own, all] =
+        [Some(prefix), None].map(|it| page.undecided.iter().find(|item| item.prefix == it).copied());
+    (own, all, page.verify(rig.network()).unwrap().confirmed.len())
+}
+
+/// Validator 0 is out of reach, and may have voted. So may a liar whose log does not show it.
 #[tokio::test]
-async fn a_fresh_feed_names_each_payment_that_a_log_out_of_reach_may_have_confirmed() {
+async fn a_fresh_feed_tells_of_each_payment_that_votes_which_the_archive_lacks_may_have_confirmed() {
     let rig = Rig::new().await;
     let _archive = rig.start(0).await;
-    let named = async |wallet| {
-        let account = rig.account(wallet);
-        let page = eventually("the feed is fresh", async || fresh_feed(&rig, account.bank).await).await;
-        let ids = page.undecided.iter().filter(|it| it.account == account).map(|it| it.id);
-        (BTreeSet::from_iter(ids), page.verify(rig.network()).unwrap().confirmed.len())
-    };
-    assert_eq!(named(1).await, (BTreeSet::new(), 0));
+    assert_eq!(undecided(&rig, 1).await, (None, None, 0));
     rig.committee.logs[0].go_away();
-    let [whole, scattered, short] = [0, 1, 2].map(|offset| rig.payment(0, 1, offset, 1));
+    let [whole, scattered, hidden, short] = [1, 4, 7, 10].map(|payee| rig.payment(payee - 1, payee, 0, 1));
+    rig.stamp(&[short], 2..4, &[]);
     rig.stamp(&[whole], 2..6, &[]);
-    rig.stamp(&[short], 2..5, &[]);
+    rig.stamp(&[hidden], 2..5, &[]);
     for voter in 2..6 {
-        rig.stamp(&[scattered, rig.payment(10, 12, voter.into(), 1)], [voter], &[]);
+        rig.stamp(&[scattered, rig.payment(20, 23, voter.into(), 1)], [voter], &[]);
     }
-    let expected = BTreeSet::from([rig.id(&whole), rig.id(&scattered)]);
-    assert_eq!([named(0).await, named(1).await], [(expected.clone(), 0), (expected, 0)]);
+    for (wallet, may_be_final) in
+        [(0, true), (1, true), (3, true), (4, true), (7, true), (10, false), (13, false)]
+    {
+        let (own, all, listed) = undecided(&rig, wallet).await;
+        assert_eq!((own.is_some(), all.is_some(), listed), (may_be_final, true, 0), "{wallet}");
+    }
 
+    let (own, all, _) = undecided(&rig, 1).await;
+    assert_eq!(own.unwrap().oldest, all.unwrap().oldest);
     rig.stamp(&[whole], [1], &[]);
-    assert_eq!(named(1).await, (BTreeSet::from([rig.id(&scattered)]), 1));
+    let (own_after, all_after, listed) = undecided(&rig, 1).await;
+    assert_eq!((own_after, listed), (None, 1));
+    assert!(all_after.unwrap().oldest > own.unwrap().newest && all_after.unwrap().run == all.unwrap().run);
+}
+
+#[tokio::test]
+async fn no_number_of_open_payments_holds_up_a_question_about_another_account() {
+    let rig = Rig::new().await;
+    let _archive = rig.start(0).await;
+    rig.committee.logs[0].go_away();
+    for (payer, payee) in [(0, 0), (3, 4)] {
+        let bundles =
+            (0..2100).map(|offset| rig.committee.bundle(vec![rig.payment(payer, payee, offset, 1)]));
+        let stamps =
+            Vec::from_iter(bundles.map(|it| Stamp { bundle: it.root(), ballot: Default::default() }));
+        for some in stamps.chunks(100) {
+            (2..6).for_each(|voter| rig.committee.seal(voter, some.to_vec()));
+        }
+    }
+    // Wallet 0 has only cancels, and wallet 2 is at a bank that has nothing open.
+    for (wallet, expected) in [(0, (false, true)), (4, (true, true)), (1, (false, true)), (2, (false, false))]
+    {
+        let (own, all, _) = undecided(&rig, wallet).await;
+        assert_eq!((own.is_some(), all.is_some()), expected, "{wallet}");
+    }
+}
+
+#[tokio::test]
+async fn a_question_that_names_accounts_badly_is_refused() {
+    let rig = Rig::new().await;
+    let _archive = rig.start(0).await;
+    for accounts in ["0".repeat(15), "g".repeat(16), "%C3%A9".repeat(9), "0".repeat(16 * 257)] {
+        let path = format!("/v1/banks/0/feed?fresh=true&wait_ms=0&accounts={accounts}");
+        assert_eq!(rig.problem(&path).await.status, 400);
+    }
 }
 
 #[tokio::test]

@@ -33,6 +33,11 @@ impl Api {
         let standing = self.bank.directory.standing(key).unwrap_or_default();
         if named_in(name.as_bytes()).is_some() {
             knowledge.check_current()?;
+            if knowledge.has_undecided {
+                return Err(catching_up(
+                    "the name is a payment's id, and a payment that may be that one is still undecided",
+                ));
+            }
         }
         for (id, awaited) in standing.unsettled {
             if awaited.as_ref() == Some(name) {

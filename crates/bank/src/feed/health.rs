@@ -113,13 +113,14 @@ impl Health {
         let horizon = match lack {
             Lack::Nothing => None,
             Lack::ReleasesUntil(time) | Lack::PaymentsUntil(time) => Some(time),
-            Lack::Anything => self.present(),
+            Lack::Undecided | Lack::Anything => self.present(),
         };
         Ok(Knowledge {
             horizon: horizon.max(skipped_until),
             horizon_spares_credits: matches!(lack, Lack::ReleasesUntil(_)) && skipped_until.is_none(),
             read_until,
             is_current: lack != Lack::Anything,
+            has_undecided: lack == Lack::Undecided,
         })
     }
 

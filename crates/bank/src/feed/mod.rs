@@ -43,7 +43,7 @@ use self::health::Health;
 use self::pages::{Checked, Pages, ReadAhead};
 use self::poller::{LONG_PATIENCE, PATIENCE, Poller};
 pub use self::polls::About;
-use self::polls::{Awaited, Lack, Polls, Question, Read};
+use self::polls::{Awaited, Lack, Polls, Question};
 use self::provers::Prover;
 use self::stopwatch::Start;
 use crate::Error;
@@ -67,6 +67,21 @@ pub struct Follower {
     bad_pages: Counter,
     archive_proofs: Counter,
     node_changes: Counter,
+}
+
+/// A read, for as long as its caller waits.
+struct Waiting<'a> {
+    polls: &'a watch::Sender<Polls>,
+    read: Question,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.polls.send_if_modified(|polls| {
+            polls.handle_end(self.read);
+            false
+        });
+    }
 }
 
 /// One feed of one archive.
@@ -174,11 +189,13 @@ impl Follower {
     ) -> Result<Knowledge, &'static str> {
         self.health.lock().check_caught_up()?;
         self.polled_reads.inc();
-        let (mut polls, read) = (self.polls.subscribe(), (self.ask(), about));
+        let mut polls = self.polls.subscribe();
+        let waiting = self.begin_read(about);
+        let read = waiting.read;
         let is_over = |polls: &Polls| {
             let is_over = polls.lack(read, awaited).is_some();
             if !is_over && polls.wants_another(read) {
-                self.ask();
+                self.questions.send_modify(|latest| *latest += 1);
             }
             is_over
         };
@@ -186,21 +203,26 @@ impl Follower {
         self.knowledge_for(read)
     }
 
-    fn ask(&self) -> Question {
-        let mut question = 0;
-        self.questions.send_modify(|latest| {
-            *latest += 1;
-            question = *latest;
+    fn begin_read(&self, about: About) -> Waiting<'_> {
+        let mut read = 0;
+        // An answer is taken under this lock too, so none counts for the read before it is known. No other read need be woken.
+        self.polls.send_if_modified(|polls| {
+            self.questions.send_modify(|latest| {
+                *latest += 1;
+                read = *latest;
+            });
+            polls.handle_read(read, about);
+            false
         });
-        question
+        Waiting { polls: &self.polls, read }
     }
 
     /// The same at once, with no poll. It always has a horizon, so it serves only an answer that rests on what the books do show.
     pub fn knowledge_without_a_poll(&self) -> Result<Knowledge, &'static str> {
-        self.knowledge_for((Question::MAX, About::Orders))
+        self.knowledge_for(Question::MAX)
     }
 
-    fn knowledge_for(&self, read: Read) -> Result<Knowledge, &'static str> {
+    fn knowledge_for(&self, read: Question) -> Result<Knowledge, &'static str> {
         let lack = self.polls.borrow().lack(read, Awaited::None).unwrap_or(Lack::Anything);
         let read_until = self.coverage.borrow().read_until();
         self.health.lock().knowledge(lack, read_until)

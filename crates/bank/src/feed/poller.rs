@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_api::archive::{FeedQuery, MAX_UNDECIDED, Undecided};
+use tallyline_api::archive::{FeedQuery, NamedAccounts, Undecided};
 use tallyline_poll::Coverage;
 use tallyline_protocol::{ServiceInfo, Timestamp};
 use tokio::time::{Instant, sleep, timeout};
@@ -72,24 +72,32 @@ impl Poller {
     }
 
     async fn read_both(&self) -> Result<Option<Outcome>> {
-        let is_of_use = |it: &(Coverage, Vec<_>)| it.0.is_fresh && it.1.len() <= MAX_UNDECIDED;
-        let Some((credits, undecided)) = self.read(&self.credits, true).await?.filter(is_of_use) else {
+        let named = self.follower.polls.borrow().to_name(&self.archive.link_key);
+        let Some((credits, undecided)) =
+            self.read(&self.credits, Some(&named)).await?.filter(|it| it.0.is_fresh)
+        else {
             return Ok(None);
         };
         // This request comes after the archive has shown itself level with the validators, so it need not show that again.
-        let Some((mut exceptions, _)) = self.read(&self.exceptions, false).await? else { return Ok(None) };
+        let Some((mut exceptions, _)) = self.read(&self.exceptions, None).await? else { return Ok(None) };
         exceptions.is_fresh = true;
         if self.follower.health.lock().has_had_all_exceptions(&self.archive) {
             exceptions.whole_since = Timestamp::ZERO;
         }
-        Ok(Some(Outcome::Answered(Covered { credits, exceptions }, undecided)))
+        Ok(Some(Outcome::Answered(Covered { credits, exceptions }, named, undecided)))
     }
 
-    /// What a feed covers, once all that it lists is on the bank's disks, and what its first page names as undecided.
-    async fn read(&self, pages: &Pages, fresh: bool) -> Result<Option<(Coverage, Vec<Undecided>)>> {
+    /// What a feed covers, once all that it lists is on the bank's disks, and what its first page calls undecided. Only with `named` is that
+    /// page asked to be fresh.
+    async fn read(
+        &self,
+        pages: &Pages,
+        named: Option<&NamedAccounts>,
+    ) -> Result<Option<(Coverage, Vec<Undecided>)>> {
         let (bank, mut first) = (&self.follower.bank, None);
         let cursor = bank.cursor(pages.name()).await?;
-        let mut query = FeedQuery { cursor, wait_ms: Some(0), ids: true, fresh, exceptions: None };
+        let (fresh, accounts) = (named.is_some(), named.cloned().unwrap_or_default());
+        let mut query = FeedQuery { cursor, wait_ms: Some(0), ids: true, fresh, accounts, exceptions: None };
         loop {
             let Ok(page) = pages.fetch(&query).await else { return Ok(None) };
             // Ids cost little. But a backlog of exceptions would be verified twice, so that is left to the feed's follower.
@@ -109,7 +117,12 @@ impl Poller {
                 return Ok(Some((Coverage { is_fresh, ..page.coverage() }, undecided)));
             }
             first = Some((is_fresh, undecided));
-            query = FeedQuery { cursor: Some(page.cursor), fresh: false, ..query };
+            query = FeedQuery {
+                cursor: Some(page.cursor),
+                fresh: false,
+                accounts: NamedAccounts::default(),
+                ..query
+            };
         }
     }
 }

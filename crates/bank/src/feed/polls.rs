@@ -3,20 +3,22 @@
 //! Each read takes the next [`Question`]. Every archive is then asked for the rest of both its feeds, and its answer counts for all
 //! the questions that were taken before it was asked. So reads that come together share a poll, and no read relies on an older one.
 //!
-//! An answer also names the payments that may be final and are in neither feed yet. A read about one of their accounts waits for a later
-//! answer that no longer names them. So a payment that is stuck holds up no read about another account.
+//! An answer also says whether payments may be final that are in neither feed yet: for the whole bank, and for each account that the poll
+//! named. A read waits until those that were there when it came have ended. So a payment that is stuck holds up no read about another
+//! account, and a busy account needs no quiet moment.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use tallyline_api::archive::Undecided;
+use tallyline_api::archive::{KeyPrefix, MAX_NAMED_ACCOUNTS, NamedAccounts, Undecided};
 use tallyline_poll::{Answer, Coverage, Need, Poll};
-use tallyline_protocol::{PaymentId, PublicKey, Timestamp};
+use tallyline_protocol::{PublicKey, Timestamp};
 
 /// The number of a read, in the order in which reads came.
 pub type Question = u64;
 
-pub type Read = (Question, About);
+/// The horizon of an archive that has an undecided payment for a read. Any date may be that payment's.
+const UNDATED: Timestamp = Timestamp(u64::MAX - 1);
 
 /// Whose payments a read's answer rests on.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +39,8 @@ pub struct Covered {
 /// How asking one archive ended.
 #[derive(Clone, Debug)]
 pub enum Outcome {
-    Answered(Covered, Vec<Undecided>),
+    /// It has the accounts that the poll named, and what the archive said of those and of the bank.
+    Answered(Covered, NamedAccounts, Vec<Undecided>),
     /// It is down, is behind, or has listed what it does not prove.
     Failed,
     /// It took too long. No read waits for it until it has answered or failed again.
@@ -62,47 +65,83 @@ pub enum Lack {
     ReleasesUntil(Timestamp),
     /// Payments that were issued by this time, since too many archives may have lost them.
     PaymentsUntil(Timestamp),
+    /// Payments that are undecided, and may be final.
+    Undecided,
     /// Too few archives have answered.
     Anything,
 }
 
-/// The latest word of each listed archive.
+/// The reads that are waiting, and the latest word of each listed archive.
 #[derive(Debug, Default)]
-pub struct Polls(BTreeMap<PublicKey, Voice>);
+pub struct Polls {
+    reads: BTreeMap<Question, About>,
+    voices: BTreeMap<PublicKey, Voice>,
+}
 
 #[derive(Clone, Debug, Default)]
 struct Voice {
     /// Its last answer, with the last question for which that counts.
     answered: Option<(Question, Covered)>,
-    /// The payments that it names, by account. Each has its date, and the last question that was answered without naming it.
-    undecided: BTreeMap<(PublicKey, PaymentId), (Timestamp, Question)>,
+    /// The reads that it has answered, and for which it still has undecided payments.
+    waits: BTreeMap<Question, Wait>,
     /// It is not awaited for any question up to this.
     failed: Question,
     is_slow: bool,
 }
 
+/// No payment that was final when a read came has a place above `newest`, in this run of the archive.
+#[derive(Clone, Copy, Debug)]
+struct Wait {
+    run: Option<u64>,
+    newest: u64,
+    /// The last poll that named the read's account, or 0.
+    named_in: Question,
+}
+
+impl About {
+    fn prefix(self) -> Option<KeyPrefix> {
+        if let Self::Account(key) = &self { Some(key.into()) } else { None }
+    }
+}
+
+impl Wait {
+    /// What is left to wait for after an answer with this item, if anything.
+    fn after(before: Option<Self>, item: Option<&Undecided>) -> Option<Self> {
+        let &Undecided { run, oldest, newest, .. } = item?;
+        let newest = before.filter(|it| it.run == run).map_or(newest, |it| it.newest.min(newest));
+        (oldest <= newest).then(|| Self { run, newest, named_in: before.map_or(0, |it| it.named_in) })
+    }
+}
+
 impl Voice {
-    fn handle_answer(&mut self, question: Question, covered: Covered, undecided: Vec<Undecided>) {
-        let before = self.answered.replace((question, covered)).map_or(0, |(until, _)| until);
-        let row = |Undecided { id, account, issued_at }| {
-            (
-                (account.key, id),
-                self.undecided.get(&(account.key, id)).copied().unwrap_or((issued_at, before)),
-            )
+    fn handle_answer(
+        &mut self,
+        reads: &BTreeMap<Question, About>,
+        (question, covered): (Question, Covered),
+        named: &NamedAccounts,
+        items: &[Undecided],
+    ) {
+        let items = BTreeMap::from_iter(items.iter().map(|it| (it.prefix, it)));
+        let wait = |(&read, &about): (&Question, &About)| {
+            let of_bank = Wait::after(self.waits.get(&read).copied(), items.get(&None).copied())?;
+            // An archive of an earlier release gives no run, and takes no notice of the names.
+            let Some(prefix) = about.prefix().filter(|it| named.0.contains(it) && of_bank.run.is_some())
+            else {
+                return Some((read, of_bank));
+            };
+            let of_account = Wait::after(Some(of_bank), items.get(&Some(prefix)).copied())?;
+            Some((read, Wait { named_in: question, ..of_account }))
         };
-        (self.undecided, self.failed) = (undecided.into_iter().map(row).collect(), 0);
+        let is_open =
+            |&(&read, about): &(&Question, &About)| !matches!(about, About::Orders) && self.is_open(read);
+        self.waits = reads.range(..=question).filter(is_open).filter_map(wait).collect();
+        self.answered = Some((question, covered));
+        self.failed = 0;
     }
 
-    /// The date of the latest payment that it has named in every answer since the read came.
-    fn undecided_until(&self, (question, about): Read) -> Option<Timestamp> {
-        let rows = match about {
-            About::Orders => return None,
-            About::Account(key) => {
-                self.undecided.range((key, PaymentId([0; 32]))..=(key, PaymentId([!0; 32])))
-            }
-            About::AllAccounts => self.undecided.range(..),
-        };
-        rows.filter(|(_, (_, before))| *before < question).map(|(_, &(issued_at, _))| issued_at).max()
+    /// Whether it could say more for a read.
+    fn is_open(&self, read: Question) -> bool {
+        self.covered(read).is_none() || self.waits.contains_key(&read)
     }
 
     fn covered(&self, question: Question) -> Option<Covered> {
@@ -113,13 +152,43 @@ impl Voice {
 impl Polls {
     /// From now on these are the archives.
     pub fn handle_listing(&mut self, archives: &[PublicKey]) {
-        self.0 = archives.iter().map(|it| (*it, self.0.get(it).cloned().unwrap_or_default())).collect();
+        self.voices =
+            archives.iter().map(|it| (*it, self.voices.get(it).cloned().unwrap_or_default())).collect();
+    }
+
+    /// A read has come. No archive may be asked for its question before this.
+    pub fn handle_read(&mut self, read: Question, about: About) {
+        self.reads.insert(read, about);
+    }
+
+    /// A read has been answered, or its caller has left.
+    pub fn handle_end(&mut self, read: Question) {
+        self.reads.remove(&read);
+    }
+
+    /// The accounts that an archive's next poll names. If too many reads wait for it, those that have gone longest unnamed come first.
+    pub fn to_name(&self, archive: &PublicKey) -> NamedAccounts {
+        let Some(voice) = self.voices.get(archive) else { return NamedAccounts::default() };
+        let turn = |(read, about): (&Question, &About)| {
+            Some((voice.waits.get(read).map_or(0, |it| it.named_in), *read, about.prefix()?))
+        };
+        let mut turns = Vec::from_iter(self.reads.iter().filter(|it| voice.is_open(*it.0)).filter_map(turn));
+        turns.sort_unstable();
+        let mut named = NamedAccounts::default();
+        for (_, _, prefix) in turns {
+            if named.0.len() < MAX_NAMED_ACCOUNTS {
+                named.0.insert(prefix);
+            }
+        }
+        named
     }
 
     /// An archive was asked when `question` was the latest.
     pub fn handle_outcome(&mut self, archive: PublicKey, question: Question, outcome: Outcome) {
-        self.0.entry(archive).and_modify(|voice| match outcome {
-            Outcome::Answered(covered, undecided) => voice.handle_answer(question, covered, undecided),
+        self.voices.entry(archive).and_modify(|voice| match outcome {
+            Outcome::Answered(covered, named, items) => {
+                voice.handle_answer(&self.reads, (question, covered), &named, &items)
+            }
             Outcome::Failed => voice.failed = question,
             Outcome::Silent => voice.failed = Question::MAX,
         });
@@ -127,18 +196,18 @@ impl Polls {
 
     /// An archive is taking longer than a quick read waits, or has just taken less.
     pub fn handle_pace(&mut self, archive: PublicKey, is_slow: bool) {
-        self.0.entry(archive).and_modify(|voice| voice.is_slow = is_slow);
+        self.voices.entry(archive).and_modify(|voice| voice.is_slow = is_slow);
     }
 
     /// Whether an archive has answered for a read, and would have to be asked again to say more.
-    pub fn wants_another(&self, read: Read) -> bool {
-        self.0.values().any(|voice| voice.covered(read.0).is_some() && voice.undecided_until(read).is_some())
+    pub fn wants_another(&self, read: Question) -> bool {
+        self.voices.values().any(|voice| voice.waits.contains_key(&read))
     }
 
     /// The best that can be said for a read. That is `None` while an archive that is awaited could improve it.
-    pub fn lack(&self, read: Read, awaited: Awaited) -> Option<Lack> {
+    pub fn lack(&self, read: Question, awaited: Awaited) -> Option<Lack> {
         // A network without archives credits nothing, so the books have all that they will ever have.
-        if self.0.is_empty() {
+        if self.voices.is_empty() {
             return Some(Lack::Nothing);
         }
         let horizon = |need: Need, part: fn(Covered) -> Coverage| {
@@ -153,6 +222,7 @@ impl Polls {
         // A credit that an archive may lack gives a horizon to both its feeds.
         let has_credits = horizon(whole, |it| it.credits)?.is_some();
         Some(match horizon(Need::ANY, both)?.flatten() {
+            Some(UNDATED) if !has_credits => Lack::Undecided,
             Some(time) if has_credits => Lack::ReleasesUntil(time),
             Some(time) => Lack::PaymentsUntil(time),
             None => Lack::Anything,
@@ -161,13 +231,13 @@ impl Polls {
 
     fn poll(
         &self,
-        read @ (question, _): Read,
+        question: Question,
         awaited: Awaited,
         need: Need,
         part: fn(Covered) -> Coverage,
     ) -> Poll<Infallible, ()> {
-        let mut poll = Poll::of_word(self.0.len(), need);
-        for (place, voice) in self.0.values().enumerate() {
+        let mut poll = Poll::of_word(self.voices.len(), need);
+        for (place, voice) in self.voices.values().enumerate() {
             let is_over = question <= voice.failed || voice.is_slow && awaited == Awaited::Quick;
             let Some(covered) = voice.covered(question).map(part) else {
                 if is_over {
@@ -175,7 +245,7 @@ impl Polls {
                 }
                 continue;
             };
-            let undecided = voice.undecided_until(read);
+            let undecided = voice.waits.contains_key(&question).then_some(UNDATED);
             if undecided.is_none() || is_over || awaited == Awaited::None {
                 let decided = Coverage::new(undecided, Coverage::ALL.complete_until, true);
                 poll.handle_answer(place, Ok(Answer::Nothing(covered.and(decided))));

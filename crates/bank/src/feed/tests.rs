@@ -1,10 +1,10 @@
 use std::time::{Duration, Instant};
 
-use tallyline_api::archive::{FeedPage, Undecided};
+use tallyline_api::archive::{FeedPage, KeyPrefix, MAX_NAMED_ACCOUNTS, NamedAccounts, Undecided};
 use tallyline_api::text::Base64;
 use tallyline_poll::Coverage;
-use tallyline_protocol::sample::{Sample, key};
-use tallyline_protocol::{PaymentId, Timestamp};
+use tallyline_protocol::sample::key;
+use tallyline_protocol::{PaymentId, PublicKey, Timestamp};
 use tallyline_service::Problem;
 use tallyline_service::client::CallError;
 
@@ -132,7 +132,11 @@ fn a_prover_is_spare_only_if_another_has_brought_its_payments_first() {
 /// An answer whose two feeds have these horizons.
 fn answered(credits: Option<u64>, exceptions: Option<u64>) -> Option<Outcome> {
     let feed = |horizon: Option<u64>| Coverage::new(horizon.map(Timestamp), Timestamp(100), true);
-    Some(Outcome::Answered(Covered { credits: feed(credits), exceptions: feed(exceptions) }, Vec::new()))
+    Some(Outcome::Answered(
+        Covered { credits: feed(credits), exceptions: feed(exceptions) },
+        NamedAccounts::default(),
+        Vec::new(),
+    ))
 }
 
 /// Three archives, after each that has an outcome was asked question 1.
@@ -157,52 +161,85 @@ fn a_read_is_exact_once_a_majority_with_whole_feeds_have_answered_and_waits_whil
         ([whole, &answered(None, Some(9)), failed], Some(Lack::ReleasesUntil(Timestamp(9)))),
         ([&None, failed, failed], Some(Lack::Anything)),
     ] {
-        assert_eq!(polled(outcomes).lack((1, About::AllAccounts), Awaited::Quick), lack, "{outcomes:?}");
+        assert_eq!(polled(outcomes).lack(1, Awaited::Quick), lack, "{outcomes:?}");
     }
-    assert_eq!(
-        polled([whole, &None, &None]).lack((1, About::AllAccounts), Awaited::None),
-        Some(Lack::Anything)
-    );
+    assert_eq!(polled([whole, &None, &None]).lack(1, Awaited::None), Some(Lack::Anything));
 }
 
 #[test]
 fn no_answer_counts_for_a_later_read_and_no_read_waits_for_silent_archives() {
     let (polls, silent) = (polled([&answered(None, None); 3]), &Some(Outcome::Silent));
-    assert_eq!(
-        [Awaited::Quick, Awaited::None].map(|it| polls.lack((2, About::AllAccounts), it)),
-        [None, Some(Lack::Anything)]
-    );
-    assert_eq!(polled([&Some(Outcome::Failed); 3]).lack((2, About::AllAccounts), Awaited::Quick), None);
+    assert_eq!([Awaited::Quick, Awaited::None].map(|it| polls.lack(2, it)), [None, Some(Lack::Anything)]);
+    assert_eq!(polled([&Some(Outcome::Failed); 3]).lack(2, Awaited::Quick), None);
     for awaited in [Awaited::Quick, Awaited::SlowToo] {
-        assert_eq!(
-            polled([&None, silent, silent]).lack((2, About::AllAccounts), awaited),
-            Some(Lack::Anything)
-        );
+        assert_eq!(polled([&None, silent, silent]).lack(2, awaited), Some(Lack::Anything));
     }
+}
+
+/// One archive, with a read about each of these.
+fn reading(reads: impl IntoIterator<Item = About>) -> Polls {
+    let mut polls = Polls::default();
+    polls.handle_listing(&[key(1, "archive", 0).public()]);
+    (1..).zip(reads).for_each(|(read, about)| polls.handle_read(read, about));
+    polls
+}
+
+fn holder(number: u64) -> PublicKey {
+    key(1, "holder", number).public()
+}
+
+/// The archive is polled, and has an undecided payment at each of these places, for that holder.
+fn answer(polls: &mut Polls, question: u64, run: Option<u64>, open: &[(u64, u64)]) {
+    let archive = key(1, "archive", 0).public();
+    let named = polls.to_name(&archive);
+    let item = |prefix: Option<KeyPrefix>| {
+        let places = open.iter().filter(|it| prefix.is_none_or(|asked| asked == (&holder(it.1)).into()));
+        let places = Vec::from_iter(places.map(|it| it.0));
+        Some(Undecided { prefix, run, oldest: *places.first()?, newest: *places.last()? })
+    };
+    let subjects = named.0.iter().filter(|_| run.is_some()).copied().map(Some).chain([None]);
+    let items = subjects.filter_map(item).collect();
+    let covered = Covered { credits: Coverage::ALL, exceptions: Coverage::ALL };
+    polls.handle_outcome(archive, question, Outcome::Answered(covered, named, items));
 }
 
 #[test]
 fn an_undecided_payment_holds_up_only_the_reads_of_its_account_that_came_before_it_was_decided() {
-    let (sample, archive) = (Sample::new(1, 6), key(1, "archive", 0).public());
-    let [payee, other] = [0, 2].map(|it| About::Account(sample.account(it).key));
-    let mut polls = Polls::default();
-    polls.handle_listing(&[archive]);
-    let mut answer = |question, named: &[u8]| {
-        let name = |&it| Undecided {
-            id: PaymentId([it; 32]),
-            account: sample.account(0),
-            issued_at: Timestamp(it.into()),
-        };
-        let covered = Covered { credits: Coverage::ALL, exceptions: Coverage::ALL };
-        polls.handle_outcome(archive, question, Outcome::Answered(covered, named.iter().map(name).collect()));
-        let lacks = |awaited| {
-            [(1, payee), (1, other), (1, About::AllAccounts), (2, payee)].map(|it| polls.lack(it, awaited))
-        };
-        (lacks(Awaited::Quick), lacks(Awaited::None)[0], polls.wants_another((1, payee)))
+    let [payee, other] = [0, 2].map(|it| About::Account(holder(it)));
+    let mut polls = reading([payee, other, About::AllAccounts, About::Orders, payee]);
+    let mut after = |question, places: &[u64]| {
+        answer(&mut polls, question, Some(1), &Vec::from_iter(places.iter().map(|&it| (it, 0))));
+        let lacks = [1, 2, 3, 4, 5].map(|read| polls.lack(read, Awaited::Quick));
+        (lacks, polls.lack(1, Awaited::None), polls.wants_another(1))
     };
-    let (exact, until_7) = (Some(Lack::Nothing), Some(Lack::PaymentsUntil(Timestamp(7))));
-    assert_eq!(answer(1, &[7]), ([None, exact, None, None], until_7, true));
-    assert_eq!(answer(2, &[7, 8]), ([None, exact, None, None], until_7, true));
-    assert_eq!(answer(3, &[8]), ([exact, exact, exact, None], exact, false));
-    assert_eq!(answer(4, &[9]), ([exact; 4], exact, false));
+    let (exact, undecided) = (Some(Lack::Nothing), Some(Lack::Undecided));
+    assert_eq!(after(4, &[7]), ([None, exact, None, exact, None], undecided, true));
+    assert_eq!(after(5, &[7, 8]), ([None, exact, None, exact, None], undecided, true));
+    assert_eq!(after(6, &[8]), ([exact, exact, exact, exact, None], exact, false));
+    assert_eq!(after(7, &[9]), ([exact; 5], exact, false));
+}
+
+#[test]
+fn a_place_counts_only_in_its_run_and_an_earlier_release_speaks_only_of_the_whole_bank() {
+    let mut polls = reading([About::Account(holder(0))]);
+    for (question, run, open) in [(1, None, (0, 2)), (2, Some(1), (7, 0)), (3, Some(2), (8, 0))] {
+        answer(&mut polls, question, run, &[open]);
+        assert_eq!(polls.lack(1, Awaited::None), Some(Lack::Undecided));
+    }
+    answer(&mut polls, 4, Some(2), &[(9, 0)]);
+    assert_eq!(polls.lack(1, Awaited::None), Some(Lack::Nothing));
+
+    let old = r#"{"id": "00", "account": "tl1", "issued_at": 7}"#;
+    assert_eq!(serde_json::from_str::<Undecided>(old).unwrap(), Undecided::default());
+}
+
+#[test]
+fn reads_that_are_stuck_keep_no_other_account_from_being_named() {
+    let last = MAX_NAMED_ACCOUNTS as u64 + 1;
+    let mut polls = reading((1..=last).map(|it| About::Account(holder(it))));
+    let stuck = Vec::from_iter((1..last).map(|it| (it, it)));
+    for (question, lack) in [(last, Lack::Undecided), (last + 1, Lack::Nothing)] {
+        answer(&mut polls, question, Some(1), &stuck);
+        assert_eq!([1, last].map(|it| polls.lack(it, Awaited::None)), [Some(Lack::Undecided), Some(lack)]);
+    }
 }

@@ -93,14 +93,15 @@ async fn a_read_without_a_horizon_has_every_payment_that_an_archive_had_when_it_
 async fn a_balance_has_a_horizon_while_a_payment_to_that_account_may_be_final() {
     let rig = Rig::start().await;
     rig.until(0, |state| state.horizon.is_none()).await;
-    let payment = rig.sample.payment(1, 0, 0, 7);
-    let (id, issued_at) = (payment.id(&rig.sample.network), payment.terms.issued_at);
+    let issued_at = rig.sample.payment(1, 0, 0, 7).terms.issued_at;
     let name = |wallet| {
-        let undecided = Undecided { id, account: rig.sample.account(wallet), issued_at };
-        rig.archives.iter().for_each(|archive| archive.lock().undecided = vec![undecided]);
+        let subjects = [None, Some((&rig.sample.account(wallet).key).into())];
+        let undecided = subjects.map(|prefix| Undecided { prefix, run: Some(1), oldest: 7, newest: 7 });
+        rig.archives.iter().for_each(|archive| archive.lock().undecided = undecided.to_vec());
     };
     name(0);
     assert!(rig.state(0).await.unwrap().horizon >= Some(issued_at));
+    assert_eq!(code(rig.deposit(0, &"7".repeat(64), 7, TOKEN).await), "catching_up");
     name(3);
     rig.until(0, |state| state.horizon.is_none()).await;
 }
