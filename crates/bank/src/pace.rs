@@ -2,7 +2,8 @@
 //!
 //! Validators take every yes from the bank's bucket, even one for a payment that dies. A daily limit counts only what is paid, so a
 //! customer could split its votes, have the points released, and begin again. But a validator gives each point of a line one yes. So
-//! the bank counts the points that its allowances add, whatever becomes of them.
+//! the bank counts the points that its allowances add, whatever becomes of them. Only those that replace what the bank itself has
+//! withdrawn are free, since the holder then has no more points before it than it had.
 //!
 //! Nothing here is saved. A customer cannot restart its bank, and gains one more bucket if the operator does.
 
@@ -14,10 +15,10 @@ use crate::books::Standing;
 /// So many daily limits of points are added in an hour. A customer who pays all of its limit on each side of midnight needs two.
 const DAILY_LIMITS_AN_HOUR: u64 = 2;
 
-/// For each account that has lately had an allowance: the highest limit that it got, and its bucket.
+/// For each account that has lately had an allowance: the highest limit that it got, what had been withdrawn by then, and its bucket.
 #[derive(Debug, Default)]
 pub struct Pace {
-    accounts: HashMap<PublicKey, (Offset, Bucket)>,
+    accounts: HashMap<PublicKey, (Offset, u128, Bucket)>,
     /// How many there were when the idle ones were last forgotten.
     kept: usize,
 }
@@ -33,11 +34,15 @@ impl Pace {
     ) -> Offset {
         let Some(daily_limit) = standing.control.daily_limit else { return wanted };
         if self.accounts.len() > 2 * self.kept {
-            self.accounts.retain(|_, (_, bucket)| !bucket.is_full(now));
+            self.accounts.retain(|_, (.., bucket)| !bucket.is_full(now));
             self.kept = self.accounts.len();
         }
         let an_hour = Amount(daily_limit.0.saturating_mul(DAILY_LIMITS_AN_HOUR));
-        let (given, bucket) = self.accounts.entry(account).or_default();
+        let new = || (Offset(0), standing.withdrawn, Bucket::default());
+        let (given, withdrawn, bucket) = self.accounts.entry(account).or_insert_with(new);
+        // A request may have read the account before another that came here first.
+        given.0 = given.0.saturating_add(standing.withdrawn.saturating_sub(*withdrawn) as u64);
+        *withdrawn = standing.withdrawn.max(*withdrawn);
         let mut limit = wanted;
         for new in standing.settled.missing(Range { start: wanted.min(*given), end: wanted }) {
             let amount = new.amount().min(bucket.room(an_hour, now));
@@ -86,6 +91,20 @@ mod tests {
             );
         }
         assert_eq!(split_for(9, &mut Pace::default(), &mut with_daily_limit(None)), 10_000_000);
+    }
+
+    #[test]
+    fn withdrawals_cost_the_holder_nothing_and_give_it_no_more_to_split() {
+        for amount in [10, 100, 5000] {
+            let (mut pace, mut standing) = (Pace::default(), with_daily_limit(Some(Amount(100))));
+            for _ in 0..30 {
+                let wanted = standing.grant(Timestamp::ZERO).unwrap().limit;
+                assert_eq!(pace.grant(ACCOUNT, &standing, wanted, Timestamp::ZERO), wanted);
+                standing.withdrawn += u128::from(amount);
+                standing.settled.insert(Range::below(Offset(standing.known().0 + amount)));
+            }
+            assert_eq!(split_for(1, &mut pace, &mut standing), 30 * amount + 200);
+        }
     }
 
     #[test]

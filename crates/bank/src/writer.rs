@@ -165,7 +165,8 @@ impl Writer {
             }
             let now = self.now();
             let bank = self.teller.books.treasury().bank;
-            self.teller.handle_outflow_limit(self.amendments.network().outflow_limit(bank));
+            let network = self.amendments.network();
+            self.teller.handle_outflow_limit(network.outflow_limit(bank), network.is_suspended(bank));
             self.teller.advance(now, random::value())?;
             self.commit(now)?;
             self.act(&sender);

@@ -9,8 +9,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tallyline_poll::Coverage;
 use tallyline_protocol::wire::DecodeError;
 use tallyline_protocol::{
-    Account, Confirmation, Extract, FileError, Network, Payment, PaymentId, ProofError, ProofFile, Timestamp,
-    Void, VoidVotes, wire,
+    Confirmation, Extract, FileError, Network, Payment, PaymentId, ProofError, ProofFile, Timestamp, Void,
+    VoidVotes, wire,
 };
 use utoipa::{IntoParams, ToSchema};
 

@@ -27,22 +27,21 @@ pub struct NamedAccounts(pub BTreeSet<KeyPrefix>);
 /// A payment keeps its place. So all that were undecided in one answer have ended once a later one has no such item, or has an `oldest`
 /// above this `newest` in the same `run`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default)]
 pub struct Undecided {
     /// The account, as the question named it. Without it, the item is about the whole bank.
-    #[serde(with = "text::optional", skip_serializing_if = "Option::is_none")]
+    #[serde(default, with = "text::optional", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub prefix: Option<KeyPrefix>,
     /// Places compare only while this stays the same. An earlier release gives none, and tells only about the whole bank.
-    #[serde(with = "text::optional")]
+    #[serde(default, with = "text::optional")]
     #[schema(value_type = Option<String>)]
     pub run: Option<u64>,
     /// No undecided payment has a lower place.
-    #[serde(with = "text")]
+    #[serde(default, with = "text")]
     #[schema(value_type = String)]
     pub oldest: u64,
     /// None has a higher one.
-    #[serde(with = "text")]
+    #[serde(default, with = "text")]
     #[schema(value_type = String)]
     pub newest: u64,
 }

@@ -77,7 +77,7 @@ impl Scopes {
 }
 
 impl Tokens {
-    /// Fails if a file cannot be used, or if none has a token.
+    /// Fails if a file cannot be used, or if none has a token. A file that has been removed has none, as while the bank runs.
     pub fn load(config: &Config) -> Result<Self, ConfigError> {
         let files = [
             (Some(&config.operator_token), Scopes::ALL),
@@ -89,10 +89,21 @@ impl Tokens {
             Some(TokenFile { path: path?.clone(), scopes, read: Mutex::default() })
         };
         let tokens = Self(files.into_iter().filter_map(file).collect());
-        if tokens.0.iter().map(|it| it.hashes().map(|all| all.len())).sum::<Result<usize, _>>()? == 0 {
+        let (there, missing): (Vec<_>, Vec<_>) =
+            tokens.0.iter().partition(|it| !matches!(it.path.try_exists(), Ok(false)));
+        for file in &missing {
+            tracing::warn!(file = %file.path.display(), "a file of tokens is missing, and so gives none");
+        }
+        if there.iter().map(|it| it.hashes().map(|all| all.len())).sum::<Result<usize, _>>()? == 0 {
+            tokens.check_files()?;
             return Err(ConfigError::new(&config.operator_token, "there is no token in it"));
         }
         Ok(tokens)
+    }
+
+    /// Fails if a file cannot be used, or is missing.
+    pub fn check_files(&self) -> Result<(), ConfigError> {
+        self.0.iter().try_for_each(|it| it.hashes().map(drop))
     }
 
     /// Whether the request shows any of the tokens.

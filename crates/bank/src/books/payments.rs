@@ -279,6 +279,7 @@ impl<R: Rows> Books<R> {
             }
             self.end_hold(&entry.payer.key, &original)?;
             self.note_returned(&entry.payee, &original);
+            self.count_sent_back(entry)?;
         }
         Ok(())
     }

@@ -147,6 +147,10 @@ impl Key {
         Self::note(&format!("successor {account} {}", generation.0))
     }
 
+    pub(super) fn sent_back(minute: u64) -> Self {
+        Self::note(&format!("sent back {minute}"))
+    }
+
     pub(super) fn paid_back(account: &PublicKey) -> Self {
         Self::note(&format!("paid back {account}"))
     }

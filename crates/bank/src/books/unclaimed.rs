@@ -9,6 +9,7 @@ use super::{Books, Entry, Key, Rows, Table};
 use crate::Result;
 
 const RETURNING_SINCE: &str = "returning since";
+const MINUTE_MICROS: u64 = 60_000_000;
 const LOWEST: PaymentId = PaymentId([0; 32]);
 const HIGHEST: PaymentId = PaymentId([0xff; 32]);
 
@@ -126,6 +127,24 @@ impl<R: Rows> Books<R> {
             };
             self.write(Key::unclaimed(&payer, &id), &unclaimed);
             self.overview.unclaimed += 1;
+        }
+        Ok(())
+    }
+
+    /// What pay-backs have sent to other banks in each minute between these times, by the end of that minute.
+    pub fn sent_back(&self, from: Timestamp, until: Timestamp) -> Result<Vec<(Timestamp, Amount)>> {
+        let sent = |minute| {
+            let amount = self.read(&Key::sent_back(minute))?.unwrap_or_default();
+            Ok((Timestamp((minute + 1) * MINUTE_MICROS), amount))
+        };
+        (from.0 / MINUTE_MICROS..=until.0 / MINUTE_MICROS).map(sent).collect()
+    }
+
+    pub(super) fn count_sent_back(&mut self, pay_back: &Entry) -> Result<()> {
+        if pay_back.payee.bank != self.treasury.bank {
+            let key = Key::sent_back(pay_back.timestamp.0 / MINUTE_MICROS);
+            let Amount(sent) = self.read(&key)?.unwrap_or_default();
+            self.write(key, &Amount(sent.saturating_add(pay_back.range.amount().0)));
         }
         Ok(())
     }

@@ -1,19 +1,20 @@
 //! When a bank that has just started begins to answer.
 //!
-//! Nothing proves that a feed has ended, and a liar can say so at once. So the bank waits for every feed that it can reach. A liar
-//! can as well go on for ever, so that wait is bounded. Answering too soon is safe, since each answer has a horizon unless a
+//! Nothing proves that a feed has ended, and a liar can say so at once. So the bank waits for a majority of the archives, or else
+//! for every feed that it can reach. A liar can as well go on for ever, so that wait is bounded. Answering too soon is safe, since each answer has a horizon unless a
 //! [poll](super::polls) shows that the books are complete.
 //!
-//! An outage of every archive stops no payment, so nor does it keep a bank that has restarted from answering.
+//! An outage of every archive stops no payment, so nor does it keep a bank that has restarted from answering. It makes no difference
+//! whether they are dead, hang or refuse.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tallyline_protocol::{PublicKey, Timestamp};
 
 use super::bookmark::Reach;
 
-/// How long the other feeds are waited for, once one of credits has ended, and how long for any at all while all are down.
+/// How long the other feeds are waited for, once one of credits has ended, and how long for any at all while none brings a page.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Which of an archive's two feeds.
@@ -42,7 +43,7 @@ pub struct CatchUp {
     ended: BTreeMap<FeedName, Reach>,
     /// When the first feed of credits ended.
     first_end: Option<Instant>,
-    /// When a feed last answered without ending, or else the start.
+    /// When a feed last brought a page without ending, or else the start.
     last_answer: Instant,
 }
 
@@ -75,7 +76,7 @@ impl CatchUp {
         self.first_end = self.first_end.or((feed.1 == Kind::Credits).then_some(now));
     }
 
-    /// A feed is up, and may have more.
+    /// A feed has brought a page, and has more.
     pub fn handle_answer(&mut self, feed: FeedName, now: Instant) {
         self.last_answer = now;
         self.awaited.entry(feed).and_modify(|is_down| *is_down = false);
@@ -94,12 +95,15 @@ impl CatchUp {
     /// Feeds that are down are waited for only while no other claims to have every credit.
     pub fn is_done(&self, now: Instant) -> bool {
         let has_whole = self.ended.iter().any(|(feed, it)| feed.1 == Kind::Credits && it.horizon.is_none());
-        let are_down = self.awaited.values().all(|&is_down| is_down);
-        self.awaited.values().all(|&is_down| is_down && has_whole)
-            || self
-                .first_end
-                .or(are_down.then_some(self.last_answer))
-                .is_some_and(|since| now >= since + PATIENCE)
+        let is_read = |archive| {
+            self.is_whole((archive, Kind::Credits), Timestamp::ZERO)
+                && self.ended.contains_key(&(archive, Kind::Exceptions))
+        };
+        let archives = BTreeSet::from_iter(self.awaited.keys().chain(self.ended.keys()).map(|feed| feed.0));
+        let has_most = 2 * archives.iter().filter(|&&it| is_read(it)).count() > archives.len();
+        has_most
+            || self.awaited.values().all(|&is_down| is_down && has_whole)
+            || now >= self.first_end.unwrap_or(self.last_answer) + PATIENCE
     }
 
     /// The latest horizon with which any feed has last ended.

@@ -92,7 +92,8 @@ impl Health {
                 self.catch_up.handle_end(feed, reach, now);
             }
             Progress::Failed | Progress::Flawed { .. } => self.catch_up.handle_failure(feed),
-            Progress::More | Progress::Stalled | Progress::Refused => self.catch_up.handle_answer(feed, now),
+            Progress::More => self.catch_up.handle_answer(feed, now),
+            Progress::Stalled | Progress::Refused => {}
         }
         if let (None, Some(horizon)) = (before, self.horizon()) {
             tracing::info!(archive = archive.name, %horizon, "an archive cannot vouch for all payments up to this time, as after a restart or a loss of history");

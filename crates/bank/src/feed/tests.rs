@@ -105,15 +105,35 @@ fn an_archive_that_is_down_is_waited_for_only_after_a_feed_with_a_horizon() {
 }
 
 #[test]
-fn with_no_feed_ended_a_bank_waits_while_any_is_up_and_for_ten_seconds_more() {
-    let (start, archive) = (Instant::now(), key(1, "archive", 0).public());
-    let (mut catch_up, at) =
-        (CatchUp::new([archive].into_iter(), start), |it| start + Duration::from_secs(it));
-    catch_up.handle_failure((archive, Kind::Exceptions));
-    catch_up.handle_answer((archive, Kind::Credits), at(5));
-    assert!(!catch_up.is_done(at(60)));
-    catch_up.handle_failure((archive, Kind::Credits));
-    assert_eq!([14, 15].map(|seconds| catch_up.is_done(at(seconds))), [false, true]);
+fn with_no_feed_ended_a_bank_waits_for_ten_seconds_after_the_last_page_however_the_archives_fail() {
+    for has_failed in [false, true] {
+        let (start, archive) = (Instant::now(), key(1, "archive", 0).public());
+        let (mut catch_up, at) =
+            (CatchUp::new([archive].into_iter(), start), |it| start + Duration::from_secs(it));
+        for second in (5..=50).step_by(9) {
+            assert!(!catch_up.is_done(at(second)));
+            catch_up.handle_answer((archive, Kind::Credits), at(second));
+        }
+        for kind in [Kind::Credits, Kind::Exceptions].into_iter().filter(|_| has_failed) {
+            catch_up.handle_failure((archive, kind));
+        }
+        assert_eq!([59, 60].map(|seconds| catch_up.is_done(at(seconds))), [false, true]);
+    }
+}
+
+#[test]
+fn a_bank_that_has_read_a_majority_of_the_archives_whole_waits_for_no_other() {
+    for horizon in [None, Some(Timestamp(7))] {
+        let (now, archives) = (Instant::now(), [0, 1, 2].map(|index| key(1, "archive", index).public()));
+        let mut catch_up = CatchUp::new(archives.into_iter(), now);
+        for (archive, horizon) in [(archives[0], None), (archives[1], horizon)] {
+            for kind in [Kind::Credits, Kind::Exceptions] {
+                assert!(!catch_up.is_done(now));
+                catch_up.handle_end((archive, kind), reach(horizon), now);
+            }
+        }
+        assert_eq!(catch_up.is_done(now), horizon.is_none());
+    }
 }
 
 #[test]

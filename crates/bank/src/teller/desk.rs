@@ -16,6 +16,8 @@ use crate::books::{Books, Entry, LostBefore, Movement, OPENING, Rows, Standing, 
 
 /// How long a revoking cancel that joins the last is waited for. One that the books lack may have its point, and it then gets no votes.
 const JOINING: Duration = Duration::from_secs(1);
+/// A withdrawal waits no longer than this for returns. Those may leave the bank, and so wait at its limit on outflow for any time.
+const BEHIND_RETURNS: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub(super) struct Desk {
@@ -84,6 +86,12 @@ impl Desk {
         self.must_revoke || standing.awaits_revocation() || goes_ahead || is_awaited
     }
 
+    fn has_a_late_withdrawal(&self, now: Now) -> bool {
+        self.errands.values().any(|(arrival, errand)| {
+            matches!(errand, Errand::Withdraw(..)) && now.steady.since(arrival.time) >= BEHIND_RETURNS
+        })
+    }
+
     fn has_payments(&self) -> bool {
         self.errands.values().any(|(_, errand)| !matches!(errand, Errand::Revoke(_)))
     }
@@ -120,7 +128,10 @@ impl<R: Rows> Teller<R> {
             }
         }
         // A run that nobody waits for must make way, since validators may never vote on it.
-        if !desk.signed.iter().any(|ticket| desk.errands.contains_key(ticket)) {
+        let returns_must_wait = desk.has_a_late_withdrawal(now);
+        let is_awaited =
+            |(_, errand): &(_, Errand)| !(returns_must_wait && matches!(errand, Errand::Return { .. }));
+        if !desk.signed.iter().filter_map(|ticket| desk.errands.get(ticket)).any(is_awaited) {
             desk.spender.handle_trouble();
         }
         let is_revoking = desk.needs_to_revoke(&standing);
@@ -210,6 +221,7 @@ impl<R: Rows> Teller<R> {
         let balance = Amount(standing.limit().0.saturating_sub(standing.known().0));
         let (mut drafts, mut references, mut left) = (Vec::new(), BTreeSet::new(), balance);
         let overdrawn = standing.limit().0 - self.books.lost_before().highest_limit(account, standing).0;
+        let returns_must_wait = desk.has_a_late_withdrawal(now);
         desk.signed.clear();
         desk.errands.retain(|&ticket, (arrival, errand)| {
             let kept = match errand {
@@ -235,7 +247,7 @@ impl<R: Rows> Teller<R> {
                     Reference::new(name.as_bytes()).expect("a name is short"),
                     *amount,
                 ),
-                Errand::Return { draft: Some(Ok(draft)), .. } => *draft,
+                Errand::Return { draft: Some(Ok(draft)), .. } if !returns_must_wait => *draft,
                 Errand::PayBack { owed, is_ordered } if self.may_pay_back(*arrival, owed, *is_ordered) => (
                     owed.payer,
                     PayBack { original: owed.id, number: PayBack::AUTOMATIC }.reference(),
@@ -243,7 +255,7 @@ impl<R: Rows> Teller<R> {
                 ),
                 _ => return true,
             };
-            let is_ordered_by_operator = !matches!(errand, Errand::PayBack { .. });
+            let unasked = if let Errand::PayBack { owed, .. } = errand { Some(owed.id) } else { None };
             let is_withdrawal = |to: Account| to == self.books.treasury();
             if amount.0 <= left.0.saturating_sub(kept)
                 && drafts
@@ -251,9 +263,8 @@ impl<R: Rows> Teller<R> {
                     .is_none_or(|&(first, ..): &Draft| is_withdrawal(first) == is_withdrawal(payee))
                 && drafts.len() < MAX_RUN_BILLS
                 && references.insert(reference.appearance())
-                && (is_ordered_by_operator
-                    || payee.bank == self.books.treasury().bank
-                    || self.pay_backs.take_room(now, amount))
+                && (payee.bank == self.books.treasury().bank
+                    || unasked.is_none_or(|id| self.pay_backs.share.take(now, id, amount)))
             {
                 left.0 -= amount.0;
                 drafts.push(draft);

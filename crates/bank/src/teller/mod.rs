@@ -18,6 +18,7 @@ mod outbox;
 mod pay_backs;
 mod request;
 mod returns;
+mod share;
 mod spender;
 mod treasury;
 
@@ -136,9 +137,9 @@ impl<R: Rows> Teller<R> {
         self.undecided = payments;
     }
 
-    /// What the bank's customers may now pay to other banks in an hour.
-    pub fn handle_outflow_limit(&mut self, limit: Option<Amount>) {
-        self.pay_backs.outflow_limit = limit;
+    /// What the bank's customers may now pay to other banks in an hour, and whether the bank is suspended.
+    pub fn handle_outflow_limit(&mut self, limit: Option<Amount>, is_suspended: bool) {
+        self.pay_backs.share.handle_limits(limit, is_suspended);
     }
 
     /// Whether [`Self::handle_opened`] has been called.

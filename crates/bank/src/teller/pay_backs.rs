@@ -11,9 +11,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tallyline_payer::Now;
-use tallyline_protocol::{Account, Amount, BankIndex, Bucket, PaymentId, Timestamp};
+use tallyline_protocol::{Account, BankIndex, MAX_ISSUED_AHEAD, PaymentId, Timestamp};
 
 use super::desk::Errand;
+use super::share::{REFILL, Share};
 use super::{Arrival, MAX_DEPOSIT, Teller};
 use crate::Result;
 use crate::books::{LostBefore, Rows, Unclaimed};
@@ -25,16 +26,13 @@ const PER_PAYER: usize = 32;
 /// Nothing goes back from beyond this point, or a stranger could use up an address's line before it is opened. The
 /// bank's second account is never opened, and an earlier release's skip may have taken it beyond.
 const LAST_POINT: u64 = 1 << 60;
-/// Pay-backs to other banks use at most one of so many parts of the bank's limit on outflow. Anyone can cause them, by paying an address
-/// that was never opened, and must not be able to stop the bank's customers so.
-const PARTS_OF_THE_OUTFLOW: u64 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct PayBacks {
     pub failed: u64,
-    pub outflow_limit: Option<Amount>,
-    /// Each attempt is taken from it, since one that dies has had yeses too. Its times are steady.
-    outflow: Bucket,
+    pub share: Share,
+    /// Whether the share has been told what earlier processes paid back.
+    has_recalled: bool,
     /// Whether it gives new orders. Those that were given are carried out anyway.
     is_on: bool,
     /// The payments that have an errand.
@@ -54,21 +52,9 @@ impl PayBacks {
         Self { is_on, ..Self::default() }
     }
 
-    /// Whether so much more may be signed to another bank. It then counts as signed.
-    pub fn take_room(&mut self, now: Now, amount: Amount) -> bool {
-        self.share().is_none_or(|share| self.outflow.take(amount, share, now.steady))
-    }
-
-    fn has_room(&self, now: Now, amount: Amount) -> bool {
-        self.share().is_none_or(|share| amount <= self.outflow.room(share, now.steady))
-    }
-
-    fn share(&self) -> Option<Amount> {
-        self.outflow_limit.map(|it| Amount(it.0 / PARTS_OF_THE_OUTFLOW))
-    }
-
     pub fn handle_end(&mut self, id: &PaymentId, has_succeeded: bool) {
         self.under_way.remove(id);
+        self.share.handle_end(id, has_succeeded);
         self.failed += u64::from(!has_succeeded);
     }
 }
@@ -86,6 +72,12 @@ impl<R: Rows> Teller<R> {
             return Ok(());
         }
         self.pay_backs.next_batch = now.steady + BETWEEN_BATCHES;
+        if !std::mem::replace(&mut self.pay_backs.has_recalled, true) {
+            let date = self.calendar().date(now);
+            for (time, amount) in self.books.sent_back(date - REFILL, date + MAX_ISSUED_AHEAD)? {
+                self.pay_backs.share.handle_past(now, date.since(time), amount);
+            }
+        }
         let mut banks = VecDeque::from(self.books.banks_with_unclaimed()?);
         self.pay_backs.none_at = banks.is_empty().then_some(self.books.overview().unclaimed);
         self.pay_backs.after.retain(|bank, _| banks.binary_search(bank).is_ok());
@@ -116,7 +108,8 @@ impl<R: Rows> Teller<R> {
                     self.books.keep(&owed);
                 } else if (self.pay_backs.is_on || is_due)
                     && !self.treasury.opening.contains(&owed.payee)
-                    && (bank == self.books.treasury().bank || self.pay_backs.has_room(now, owed.amount))
+                    && (bank == self.books.treasury().bank
+                        || self.pay_backs.share.has_room(now, &owed.id, owed.amount))
                     && self.pay_backs.under_way.insert(owed.id)
                 {
                     let (ticket, arrival) = self.admit(now);

@@ -494,3 +494,27 @@ fn a_restart_of_an_upgraded_bank_puts_no_new_payment_in_doubt() {
     let until = world.standing(&bank, CAROL).paid_back_until.unwrap();
     assert!(upgraded_at < until && until < world.now.wall);
 }
+
+#[test]
+fn an_account_whose_generations_a_thief_of_the_banks_key_has_used_up_can_be_closed_and_emptied() {
+    let (mut world, mut bank) = start();
+    let mut theft = Terms { offset: REVOKING_FROM, ..world.sample.terms(CAROL, CAROL, 0, 1) };
+    theft.allowance.generation = Generation(u64::MAX);
+    world.log.push(theft);
+    bank.has_feed = false;
+    assert_eq!(world.order(&mut bank, CAROL, withdraw("all", 100)), Err(Refused::Undecided));
+    world.order(&mut bank, CAROL, Request::Change(Change::State(State::Closed), None)).unwrap();
+    world.order(&mut bank, CAROL, withdraw("all", 100)).unwrap();
+    assert_eq!(world.standing(&bank, CAROL).balance(), 0);
+}
+
+#[test]
+fn a_payment_to_the_treasury_just_after_a_restore_goes_back() {
+    let (mut world, backup) = start();
+    for (count, disks) in [(1, Some(&backup)), (2, None)] {
+        let mut bank = world.start(disks);
+        pay_the_bank(&mut world, 1, Account::treasury, 40 * (count - 1), 40);
+        world.run(&mut bank, 5);
+        assert_eq!(world.paid_to(1), vec![40; count as usize]);
+    }
+}

@@ -483,7 +483,7 @@ fn a_lost_payment_that_went_back_funds_just_its_pay_back_whatever_turns_up_and_w
 fn a_strangers_round_trips_use_a_quarter_of_the_banks_outflow() {
     let mut world = World::new();
     let mut bank = world.start(None);
-    bank.teller.handle_outflow_limit(Some(Amount(4000)));
+    bank.teller.handle_outflow_limit(Some(Amount(4000)), false);
     (0..5).for_each(|_| _ = world.pay(1, NOBODY, 400));
     world.pay(CAROL, NOBODY, 5000);
     world.run(&mut bank, 20);
@@ -491,7 +491,44 @@ fn a_strangers_round_trips_use_a_quarter_of_the_banks_outflow() {
     world.wait(std::time::Duration::from_secs(3600));
     world.run(&mut bank, 20);
     assert_eq!(world.paid_to(1), [400; 4]);
-    bank.teller.handle_outflow_limit(None);
+    bank.teller.handle_outflow_limit(None, false);
     world.run(&mut bank, 20);
     assert_eq!(world.paid_to(1), [400; 5]);
+}
+
+#[test]
+fn no_restart_refills_the_pay_backs_quarter() {
+    let mut world = World::new();
+    let mut bank = world.boot(None);
+    (0..4).for_each(|_| _ = world.pay(1, NOBODY, 900));
+    for keeps_its_disks in [true, true, false, true] {
+        bank = world.boot(keeps_its_disks.then_some(&bank));
+        bank.teller.handle_outflow_limit(Some(Amount(4000)), false);
+        world.run(&mut bank, 5);
+        assert_eq!(world.paid_to(1), [900]);
+    }
+    world.wait(std::time::Duration::from_secs(3600));
+    world.run(&mut bank, 5);
+    assert_eq!(world.paid_to(1), [900; 2]);
+}
+
+#[test]
+fn a_pay_back_that_a_suspension_barred_follows_the_resumption() {
+    for hears_of_it_late in [false, true] {
+        let mut world = World::new();
+        let mut bank = world.start(None);
+        let limit = Some(Amount(4000));
+        world.is_ignored = is_pay_back;
+        bank.teller.handle_outflow_limit(limit, !hears_of_it_late);
+        world.pay(1, NOBODY, 900);
+        world.run(&mut bank, 3);
+        assert_eq!(is_paying_back(&bank), hears_of_it_late);
+        bank.teller.handle_outflow_limit(limit, true);
+        world.run(&mut bank, 30);
+        world.is_ignored = |_| false;
+        bank.teller.handle_outflow_limit(limit, false);
+        world.pay(1, NOBODY, 900);
+        world.run(&mut bank, 5);
+        assert_eq!(world.paid_to(1), [900]);
+    }
 }

@@ -102,7 +102,7 @@ fn the_return_of_a_payment_whose_pay_back_is_waiting_is_that_pay_back() {
     for has_spent in [false, true] {
         let mut world = World::new();
         let mut bank = world.start(None);
-        bank.teller.handle_outflow_limit(Some(Amount(240)));
+        bank.teller.handle_outflow_limit(Some(Amount(240)), false);
         world.is_ignored = |it| it.payer.bank != it.payee.bank;
         let (_, payment) = world.pay(VICTIM, CAROL, 60);
         world.run(&mut bank, 10);
@@ -128,4 +128,27 @@ fn the_return_of_a_payment_whose_pay_back_is_waiting_is_that_pay_back() {
             assert_eq!(world.paid_to(VICTIM), [60]);
         }
     }
+}
+
+#[test]
+fn returns_that_wait_at_the_limit_hold_up_no_withdrawal() {
+    let (mut world, mut bank, original) = start();
+    world.order(&mut bank, CAROL, FREEZE).unwrap();
+    world.is_ignored = |it| it.payer.bank != it.payee.bank;
+    let mut fee = None;
+    for second in 0..20 {
+        world.ask(&mut bank, CAROL, Request::Return(original, Amount(60)));
+        if second == 5 {
+            fee = Some(world.ask(
+                &mut bank,
+                CAROL,
+                Request::Move(Movement::Withdrawal, "fee".into(), Amount(1)),
+            ));
+        }
+        world.run(&mut bank, 1);
+    }
+    assert_eq!(bank.answers[&fee.unwrap()], Ok(()));
+    world.is_ignored = |_| false;
+    assert_eq!(world.order(&mut bank, CAROL, Request::Return(original, Amount(60))), Ok(()));
+    assert_eq!(world.paid_to(VICTIM), [60]);
 }

@@ -108,7 +108,8 @@ async fn a_token_is_replaced_or_revoked_from_the_next_request_on() {
         assert!(!works(&rig, old).await);
         write_private(&file, "").unwrap();
     }
-    // A bank needs no token that may do everything.
+    std::fs::remove_file(rig.config.read_token.as_ref().unwrap()).unwrap();
+    // A bank needs no token that may do everything, and no file that has been removed.
     rig.restart_without(&[]).await;
     assert_eq!(rig.deposit(0, "cash", 5, MONEY).await.unwrap().limit, 1005);
     assert_eq!(code(rig.deposit(0, "more", 5, "").await), "unauthorized");

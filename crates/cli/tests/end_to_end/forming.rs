@@ -84,6 +84,7 @@ fn separate_banks_form_a_network_from_public_parts() {
     let [payer, payee] =
         ["payer", "payee"].map(|name| create(name).json()["account"].as_str().unwrap().to_owned());
     let token = fs::read_to_string(dir.join("m0/bank.token")).unwrap();
+    assert!(token.ends_with('\n'), "a second token can be added on the next line");
     fund(&ports.node(Role::Bank.node(0)).unwrap().http, &token, &payer);
     run(
         dir,
@@ -97,7 +98,7 @@ fn separate_banks_form_a_network_from_public_parts() {
 #[tokio::main(flavor = "current_thread")]
 pub async fn fund(bank: &str, token: &str, account: &str) {
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
-    let put = |path| client.put(format!("{bank}/v1/accounts/{account}{path}")).bearer_auth(token);
+    let put = |path| client.put(format!("{bank}/v1/accounts/{account}{path}")).bearer_auth(token.trim());
     for request in [put(""), put("/deposits/wire-17").json(&serde_json::json!({"amount": "5000"}))] {
         request.send().await.unwrap().error_for_status().unwrap();
     }

@@ -435,3 +435,16 @@ fn a_pending_payment_holds_up_a_search_only_if_somebody_may_have_its_receipt() {
         assert_eq!(stage.search_later(logs.clone(), b"17"), (0, is_caught_up), "{voters:?}, {logs:?}");
     }
 }
+
+#[test]
+fn a_payment_that_was_parked_before_the_start_is_undecided_at_once() {
+    let mut stage = Stage::new();
+    stage.stamp(0..4, &[stage.sample.payment(0, 1, 0, 1)]);
+    stage.writer.indexer.review_queue.room = 0;
+    stage.wait();
+    assert_eq!(stage.writer.indexer.review_queue.len(), 0);
+    let (stage, unheld) = (stage.restart(), ValidatorSet::from_iter([ValidatorIndex(5)]));
+    let bank = stage.sample.account(1).bank;
+    let undecided = QueryContext::new(&stage.writer.store).undecided(bank, &Default::default(), unheld);
+    assert_eq!(undecided.unwrap().len(), 1);
+}

@@ -185,7 +185,7 @@ impl FileCheck<'_> {
         config.term_in(self.network, index, &key)?;
         let listed = self.network.bank(index).expect("it has the key");
         self.require_own(listed, |part| part.banks, |it| (it.key, &it.name))?;
-        tallyline_bank::Tokens::load(&config)?;
+        tallyline_bank::Tokens::load(&config)?.check_files()?;
         self.cold_folder("backup", config.backup_folder());
         match config.check_apart() {
             Ok(()) if config.one_disk => {

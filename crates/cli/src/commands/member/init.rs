@@ -316,7 +316,7 @@ impl Member<'_> {
         let key = self.first_keys("bank", published, |keys| keys.signing.public())?;
         if !self.is_away("bank") {
             self.secret("bank.token".into(), |path| {
-                Ok(create_private(path, hex::encode(SecretKey::generate().seed()))?)
+                Ok(create_private(path, hex::encode(SecretKey::generate().seed()) + "\n")?)
             })?;
         }
         let mirror = self.args.mirror.clone().unwrap_or_else(|| format!("{}/bank-mirror", self.args.data));

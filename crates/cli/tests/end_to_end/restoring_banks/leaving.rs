@@ -141,6 +141,10 @@ fn assert_is_moved_after_a_theft(range: Range, generation: Generation, payee: im
         _ = rig.runtime.block_on(async { call::<AccountState>(closing, PATIENCE).await });
         (rig.account(bob).state == State::Closed).then_some(())
     });
+    if range.start >= REVOKING_FROM {
+        let all = json!({"amount": START.to_string()});
+        assert_eq!(rig.order(Method::PUT, bob, "/withdrawals/moved", all).unwrap().balance, Some(0));
+    }
     let moved = rig.wallet("moved", "create --bank 1").remove(0)["account"].take();
     let moved: Account = serde_json::from_value(moved).unwrap();
     open(&rig, moved);
