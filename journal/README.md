@@ -232,6 +232,8 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Leaving a lost line](banks/leaving-a-lost-line.md): a bank that lacks lost history is added anew.
 - [Unproven tails](banks/unproven-tails.md): when one copy of a journal may mend the other.
 - [Tokens' scopes](banks/token-scopes.md): a file for each scope, read again when it changes.
+- [A poll names its accounts](banks/a-poll-names-its-accounts.md): why one customer's open payments no longer stop everyone's balances.
+- [Three faults in what earlier releases stored](banks/what-earlier-releases-left.md): what was tried again, and why each stays.
 - [A deposit under a payment's id](banks/deposits-under-a-payments-id.md): what a restore may not change.
 - [Returning a fraud victim's money](banks/returns.md): why it is a refund that the bank signs.
 - [The backup](banks/backup.md): cold storage by hash, and starting from it before it has been copied.

@@ -1,5 +1,7 @@
 # A fresh feed names what is undecided
 
+Superseded in part: [a poll now names its accounts](a-poll-names-its-accounts.md).
+
 **The problem.** A bank's balance could lack a final payment, with no horizon. An archive called its feed fresh once it was level with a quorum of the logs, but a receipt's quorum need not be the same one.
 With six validators, it held four yeses, could not reach the fifth voter, and the sixth had yet to vote. [An earlier entry](a-poll-for-each-read.md#a-roll-call-that-sees-a-payment-and-cannot-confirm-it) left that open, and a test pinned it.
 Reading showed a second, briefer gap: a payment whose quorum lies in two bundles is listed only once it has been reviewed, and the roll call did not wait for that.

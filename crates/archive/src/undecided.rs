@@ -8,8 +8,10 @@
 //! accounts, and then reads only its own. So the writer reads no payment, each is filed once however many banks ask, and what one
 //! customer leaves open costs the questions about others nothing.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashMap;
 use tallyline_api::archive::{KeyPrefix, NamedAccounts, Undecided};
 use tallyline_protocol::{Account, BankIndex, Choice, Kind, Payment, Sequence, ValidatorSet, random};
 
@@ -51,7 +53,7 @@ pub(crate) struct Register {
     /// The changes that have been taken from the writer, and not made yet.
     due: BTreeMap<Address, Bitmap>,
     filed: BTreeMap<Address, Filed>,
-    rows: BTreeSet<(Subject, Location)>,
+    rows: HashMap<Subject, BTreeSet<Location>>,
 }
 
 #[derive(Default)]
@@ -94,7 +96,7 @@ impl OpenPayments {
 impl Register {
     pub fn new() -> Self {
         let run = u64::from_be_bytes(random::value());
-        Self { run, due: BTreeMap::new(), filed: BTreeMap::new(), rows: BTreeSet::new() }
+        Self { run, due: BTreeMap::new(), filed: BTreeMap::new(), rows: HashMap::default() }
     }
 
     /// Makes every change that the writer has noted. After an error, the next call goes on from there.
@@ -118,7 +120,9 @@ impl Register {
         for index in new.iter().filter(|&index| payments[index].terms.kind() == Kind::Transfer) {
             let terms = &payments[index].terms;
             let sides = [terms.payer, terms.payee].map(|Account { bank, key }| (bank, KeyPrefix::from(&key)));
-            self.rows.extend(subjects(sides).map(|subject| (subject, bundle.location(index))));
+            for subject in subjects(sides) {
+                self.rows.entry(subject).or_default().insert(bundle.location(index));
+            }
             filed.transfers.push((index, sides));
         }
     }
@@ -126,7 +130,14 @@ impl Register {
     fn keep_only(&mut self, bundle: Address, open: Bitmap) {
         let Some(mut filed) = self.filed.remove(&bundle) else { return };
         for (index, sides) in filed.transfers.extract_if(.., |(index, _)| !open.contains(*index)) {
-            subjects(sides).for_each(|subject| _ = self.rows.remove(&(subject, bundle.location(index))));
+            for subject in subjects(sides) {
+                if let Entry::Occupied(mut places) = self.rows.entry(subject) {
+                    places.get_mut().remove(&bundle.location(index));
+                    if places.get().is_empty() {
+                        places.remove();
+                    }
+                }
+            }
         }
         if !open.is_empty() {
             self.filed.insert(bundle, Filed { open, ..filed });
@@ -135,8 +146,8 @@ impl Register {
 
     /// Up to `most` of a subject's oldest open transfers, and its newest.
     fn open(&self, subject: Subject, most: usize) -> Option<(Vec<Location>, Location)> {
-        let rows = self.rows.range((subject, Location(0))..=(subject, Location(u64::MAX))).map(|row| row.1);
-        Some((rows.clone().take(most).collect(), rows.clone().next_back()?))
+        let places = self.rows.get(&subject)?;
+        Some((places.iter().copied().take(most).collect(), *places.last()?))
     }
 }
 
@@ -153,27 +164,41 @@ impl QueryContext<'_> {
         named: &NamedAccounts,
         unheld: ValidatorSet,
     ) -> Result<Vec<Undecided>> {
-        let share = LOOKUPS_FOR_EACH.max(LOOKUPS / named.0.len().max(1));
-        let asked = [(None, LOOKUPS)].into_iter().chain(named.0.iter().map(|&it| (Some(it), share)));
-        let mut register = self.store.register.lock();
-        register.catch_up(self.store)?;
-        let open = |(prefix, lookups)| Some((prefix, lookups, register.open((bank, prefix), lookups + 1)?));
-        let (run, subjects) = (Some(register.run), Vec::from_iter(asked.filter_map(open)));
-        drop(register);
-        let mut items = Vec::new();
-        for (prefix, lookups, (oldest, newest)) in subjects {
-            for (looked_up, location) in oldest.into_iter().enumerate() {
-                if looked_up == lookups || self.may_be_final(location, unheld)? {
-                    items.push(Undecided { prefix, run, oldest: location.0, newest: newest.0 });
-                    break;
-                }
-            }
-            // If the bank has none, nor has any of its accounts.
-            if items.is_empty() {
-                break;
-            }
+        // If the bank has none, nor has any of its accounts.
+        let Some(of_bank) = self.undecided_of((bank, None), LOOKUPS, unheld)? else { return Ok(Vec::new()) };
+        let (share, mut items) = (LOOKUPS_FOR_EACH.max(LOOKUPS / named.0.len().max(1)), vec![of_bank]);
+        for &prefix in &named.0 {
+            items.extend(self.undecided_of((bank, Some(prefix)), share, unheld)?);
         }
         Ok(items)
+    }
+
+    /// The same for one account alone.
+    pub fn undecided_of_account(
+        &mut self,
+        account: Account,
+        unheld: ValidatorSet,
+    ) -> Result<Option<Undecided>> {
+        self.undecided_of((account.bank, Some(KeyPrefix::from(&account.key))), LOOKUPS, unheld)
+    }
+
+    fn undecided_of(
+        &mut self,
+        subject: Subject,
+        lookups: usize,
+        unheld: ValidatorSet,
+    ) -> Result<Option<Undecided>> {
+        let mut register = self.store.register.lock();
+        register.catch_up(self.store)?;
+        let (run, open) = (Some(register.run), register.open(subject, lookups + 1));
+        drop(register);
+        let Some((oldest, newest)) = open else { return Ok(None) };
+        for (looked_up, location) in oldest.into_iter().enumerate() {
+            if looked_up == lookups || self.may_be_final(location, unheld)? {
+                return Ok(Some(Undecided { prefix: subject.1, run, oldest: location.0, newest: newest.0 }));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether some round has a quorum, with a yes from each `unheld` log that shows no no, and a hidden one from each liar.
@@ -183,5 +208,40 @@ impl QueryContext<'_> {
             let [yes, no] = [Choice::Yes, Choice::No].map(|it| known.tally.voters(count.round, it));
             confirms(self.quorum, (yes | (unheld - no)).len() + self.quorum.byzantine())
         }))
+    }
+}
+#[test]
+fn tmp_cost() {
+    let sample = tallyline_protocol::sample::Sample::new(1, 6);
+    let base = sample.payment(0, 1, 0, 1);
+    let make = |n: u64| {
+        let mut p = base;
+        let k = |x: u64| {
+            let h = x.wrapping_mul(0x9e3779b97f4a7c15);
+            let mut b = [0u8; 32];
+            b[..8].copy_from_slice(&h.to_le_bytes());
+            Account { bank: BankIndex((h >> 40) as u16 % 150), key: tallyline_protocol::PublicKey(b) }
+        };
+        p.terms.payer = k(2 * n);
+        p.terms.payee = k(2 * n + 1);
+        p
+    };
+    let bundles: Vec<Vec<Payment>> =
+        (0..1000u64).map(|b| (0..120).map(|i| make(b * 120 + i)).collect()).collect();
+    let all: Bitmap = (0..120).collect();
+    for _ in 0..5 {
+        let (mut r, t) = (Register::new(), std::time::Instant::now());
+        for (at, b) in bundles.iter().enumerate() {
+            r.file(Address(at as u64), &all, b);
+            r.keep_only(Address(at as u64), all.clone());
+            if at >= 300 {
+                r.keep_only(Address(at as u64 - 300), Bitmap::default());
+            }
+        }
+        for at in 700..1000 {
+            r.keep_only(Address(at), Bitmap::default());
+        }
+        assert!(r.rows.is_empty() && r.filed.is_empty());
+        eprintln!("COST 120000 in {:?}", t.elapsed());
     }
 }

@@ -1,6 +1,6 @@
 //! One account: its history, and the live stream of what it is paid.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -12,6 +12,7 @@ use tallyline_protocol::Account;
 use tallyline_service::Problem;
 
 use super::{Answer, Wait, check_cursor, page_size, parse, parse_cursor};
+use crate::completeness::Finding;
 use crate::cursor::Cursor;
 use crate::frontend::{FRESH_WAIT, Frontend, Pool};
 use crate::query::QueryContext;
@@ -52,18 +53,20 @@ async fn lists_all_that_came(frontend: &Frontend, account: Account) -> bool {
     let Some(unheld) = frontend.roll_call.catch_up_with_a_quorum(&frontend.store, FRESH_WAIT).await else {
         return false;
     };
-    let undecided = async || {
-        let found =
-            frontend.read(Pool::Proofs, |store| QueryContext::new(store).undecided(account.bank, unheld));
-        let own = found.await.ok()?.held()?.into_iter().filter(|it| it.account == account);
-        Some(BTreeSet::from_iter(own.map(|it| it.id)))
-    };
-    // Only what is undecided now can have had a receipt before the question came.
-    let Some(mut awaited) = undecided().await else { return false };
-    while !awaited.is_empty() && wait.pause().await {
-        undecided().await.inspect(|still| awaited.retain(|id| still.contains(id)));
+    // Only what is undecided at first can have had a receipt before the question came.
+    let mut awaited = u64::MAX;
+    loop {
+        let read = frontend
+            .read(Pool::Proofs, |store| QueryContext::new(store).undecided_of_account(account, unheld));
+        match read.await.map(Finding::held) {
+            Ok(Some(it)) if it.oldest <= awaited => awaited = awaited.min(it.newest),
+            Ok(_) => return true,
+            Err(_) => {}
+        }
+        if !wait.pause().await {
+            return false;
+        }
     }
-    awaited.is_empty()
 }
 
 /// Every confirmed payment to an account with its receipt, as server-sent `payment` events: first those that

@@ -76,7 +76,7 @@ impl Api {
     /// pass.
     fn signer_of(&self, key: &PublicKey) -> (PublicKey, Generation) {
         let standing = self.bank.directory.standing(key).unwrap_or_default();
-        (standing.control.signer.unwrap_or(*key), standing.generation.max(OPENING))
+        (standing.control.signer.unwrap_or(*key), standing.signing_generation().max(OPENING))
     }
 }
 

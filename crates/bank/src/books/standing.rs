@@ -140,6 +140,13 @@ impl Standing {
         Amount(HIGHEST_LIMIT - self.limit().0)
     }
 
+    /// The generation of the bank's own payments from it, and so of its passes, which those would otherwise revoke.
+    ///
+    /// No generation follows a closing. Under the highest, the bank can sign even where a thief of its key has revoked all the others.
+    pub fn signing_generation(&self) -> Generation {
+        if self.control.state == State::Closed { Generation(u64::MAX) } else { self.generation }
+    }
+
     /// Whether its latest order has yet to take effect at the validators.
     pub fn awaits_revocation(&self) -> bool {
         self.generation > self.revoked_below.max(OPENING)

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use sha2::{Digest, Sha256};
 use tallyline_payer::Now;
 use tallyline_protocol::{
-    Account, Allowance, Generation, Grant, Network, Offset, PaymentId, PublicKey, REVOKING_FROM, Range, Salt,
-    SecretKey, Terms, Timestamp,
+    Account, Allowance, Grant, Network, Offset, PaymentId, PublicKey, REVOKING_FROM, Range, Salt, SecretKey,
+    Terms, Timestamp,
 };
 
-use super::{Action, Calendar, State};
+use super::{Action, Calendar};
 use crate::books::Standing;
 
 #[derive(Clone, Debug)]
@@ -45,9 +45,7 @@ impl Outbox {
     pub fn allowance(&self, account: &Account, standing: &Standing, limit: Offset) -> Allowance {
         let (floor, signer) = (standing.floor.min(standing.known()), Some(self.key.public()));
         let term = self.network.term_of_bank(account.bank, &self.key.public()).unwrap_or_default();
-        // No generation follows a closing. Under the highest, the bank can sign even where a thief of its key has revoked all the others.
-        let is_closed = standing.control.state == State::Closed;
-        let generation = if is_closed { Generation(u64::MAX) } else { standing.generation };
+        let generation = standing.signing_generation();
         let grant = Grant { floor, signer, term, generation, ..Grant::up_to(limit) };
         grant.sign(&self.network, &self.key, account)
     }

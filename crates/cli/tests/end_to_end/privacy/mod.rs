@@ -371,3 +371,15 @@ fn a_wallet_renews_a_void_pass_and_a_terminal_works_while_its_bank_is_down() {
         paid["id"]
     );
 }
+
+/// The bank's own cancel on a closed account's line must not void the passes that it gives afterwards.
+#[test]
+fn the_holder_of_a_closed_account_can_still_read_its_payments() {
+    let scene = Scene::new();
+    let (path, before) = (format!("/v1/accounts/{}/payments", scene.bob), scene.pass_of("bob"));
+    let status = |pass: &str| scene.get(Role::Archive.node(0), &path, Some(pass)).status;
+    scene.rig.order(Method::DELETE, scene.bob, "", json!({})).unwrap();
+    eventually("the closing voids the pass", || (status(&before) == 401).then_some(()));
+    let after = scene.pass_of("bob");
+    eventually("the new pass holds", || (status(&after) == 200).then_some(()));
+}
