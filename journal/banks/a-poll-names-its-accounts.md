@@ -16,7 +16,8 @@ It answers with that one's place and the newest's. It looks up at most 512 for t
 **The bank.** A read takes the `newest` of its first answer as its bound, and is done once no undecided payment lies at or below that. The item for the whole bank serves every read, so an account that found no room among the 256 names waits no longer than a read of all accounts does.
 Names go first to the reads that have gone longest without one. The horizon is now the present, since an exact date would need every payment.
 
-**The cost.** COSTLINE
+**The cost.** Filing 120,000 payments and taking them out again, with 36,000 open at a time among 150 banks, took 205 to 228 ms in five runs. That was the test build, on a machine with twice as many tasks as cores. With one ordered set for all rows it took 257 to 272.
+So at the peak it is at most about a fifth of one core, beside the writer, and only if every payment is open at some poll. It is nothing while nobody asks.
 No run at full size was made. Before, each poll of each of 150 banks read every open payment, and looked up all of its own.
 
 **What a cheat can still do.** It can delay the reads of its payees, and their banks' reads of all accounts, by 2 or 7 s, after which they have a horizon. That needs transfers that may really be final, or more open ones than are looked up.

@@ -210,38 +210,3 @@ impl QueryContext<'_> {
         }))
     }
 }
-#[test]
-fn tmp_cost() {
-    let sample = tallyline_protocol::sample::Sample::new(1, 6);
-    let base = sample.payment(0, 1, 0, 1);
-    let make = |n: u64| {
-        let mut p = base;
-        let k = |x: u64| {
-            let h = x.wrapping_mul(0x9e3779b97f4a7c15);
-            let mut b = [0u8; 32];
-            b[..8].copy_from_slice(&h.to_le_bytes());
-            Account { bank: BankIndex((h >> 40) as u16 % 150), key: tallyline_protocol::PublicKey(b) }
-        };
-        p.terms.payer = k(2 * n);
-        p.terms.payee = k(2 * n + 1);
-        p
-    };
-    let bundles: Vec<Vec<Payment>> =
-        (0..1000u64).map(|b| (0..120).map(|i| make(b * 120 + i)).collect()).collect();
-    let all: Bitmap = (0..120).collect();
-    for _ in 0..5 {
-        let (mut r, t) = (Register::new(), std::time::Instant::now());
-        for (at, b) in bundles.iter().enumerate() {
-            r.file(Address(at as u64), &all, b);
-            r.keep_only(Address(at as u64), all.clone());
-            if at >= 300 {
-                r.keep_only(Address(at as u64 - 300), Bitmap::default());
-            }
-        }
-        for at in 700..1000 {
-            r.keep_only(Address(at), Bitmap::default());
-        }
-        assert!(r.rows.is_empty() && r.filed.is_empty());
-        eprintln!("COST 120000 in {:?}", t.elapsed());
-    }
-}

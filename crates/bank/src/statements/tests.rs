@@ -253,7 +253,10 @@ fn a_move_that_is_journaled_twice_is_made_once() {
 
 #[test]
 fn a_restored_bank_takes_a_payment_for_the_deposit_that_stood_for_it_only_if_the_figures_agree() {
-    for (account, amount, agrees) in [(BEN, 300, true), (BEN, 301, false), (ANN, 300, false)] {
+    // With another amount both count, so the payment is booked after the statements that lacked it.
+    for (account, amount, agrees, balance) in
+        [(BEN, 300, true, 300), (BEN, 301, true, 601), (ANN, 300, false, 300)]
+    {
         let paid = payment(1, ELSEWHERE, BEN, 300, 10, "");
         let deposit = payment(2, Account::treasury(BANK), account, amount, 70, &paid.id.to_string());
         let statements = |rig: &mut Rig| [0..60, 60..120].map(|period| rig.changes(BEN, period));
@@ -264,6 +267,7 @@ fn a_restored_bank_takes_a_payment_for_the_deposit_that_stood_for_it_only_if_the
         restored.take_boundaries_of(&old);
         assert_eq!(statements(&mut restored) == given, agrees);
         assert_eq!(restored.boundaries == old.boundaries, agrees);
+        assert_eq!(restored.changes(BEN, 120..180).2, balance);
     }
 }
 
