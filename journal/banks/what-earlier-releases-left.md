@@ -17,3 +17,6 @@ But the manual has told those operators to return such payments themselves, and 
 
 **A statement of a bank that `5de9e3f4` upgraded lists a payment twice.** [The first look](a-line-that-is-listed-twice.md) rejected dropping the line, since every later checksum would change. That can be avoided: keep the line in the checksums, and leave it out only when a statement is written.
 But the line can be told from a true one only by the deposit that follows it, which may come months later. Each statement up to that payment would then open with another balance than it was given with. That trades one wrong line for statements that change, so it stays.
+
+**A lead beside these: one run of the lab ended with "BOOKS DIFFER".** It was not reproduced. By reading, the lab counts a merchant's onward payment only once it has the receipt, and stops waiting for those when none comes nearer.
+Such a payment is still being sent, so banks and statements may have it while the lab's own sum does not. A report with `spent_again_confirmed` below `spent_again` would show that.
