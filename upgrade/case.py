@@ -7,12 +7,16 @@ import unittest
 from pathlib import Path
 
 from upgrade import sample
-from upgrade.devnet import Devnet, Json, until
+from upgrade.devnet import Devnet, Json
 
 FACTS = sample.facts()
 ACCOUNTS = FACTS["accounts"]
 NETWORK = ("--network", "network.toml")
 SETTLE = ("settle", *NETWORK, "--statements", "books")
+
+
+def ids_in(request: Json) -> list[str]:
+    return [it["id"] for it in request["payments"]]
 
 
 class Case(unittest.TestCase):
@@ -43,15 +47,10 @@ class Case(unittest.TestCase):
         return self.net.wallet(name, "request", "--amount", 500, "--reference", label, *more)[-1]
 
     def payment_of(self, label: str, *more: object) -> str:
-        """The payment of a request that is paid. Naming it takes fresh lists from a majority of the archives."""
-
-        def ask() -> str | None:
-            answer = self.request(label, *more)
-            self.assertEqual(answer["state"], "paid")
-            payment: str | None = answer["id"]
-            return payment
-
-        return until("the request names its payment", ask)
+        """The only payment of a request that is paid."""
+        answer = self.request(label, *more)
+        self.assertEqual((answer["state"], len(ids_in(answer))), ("paid", 1))
+        return ids_in(answer)[0]
 
     def from_key(self, name: str) -> str:
         wallets = self.net.folder / "wallets"

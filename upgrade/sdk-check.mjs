@@ -50,17 +50,25 @@ for (const _ of [1, 2]) {
   await rejects(payer.fate(sdk.unsent), { code: "dead" });
   const again = await payer.pay({ payee: accounts.bob, amount: 9n, reference: "sdk unsent" });
   notEqual(again.id, sdk.unsent);
-  deepEqual(await till.outcome("sold"), { state: "paid", id: sdk.sale, returned: 50n });
+  deepEqual(await till.outcome("sold"), {
+    state: "paid",
+    payments: [{ id: sdk.sale, returned: 50n }],
+    returned: 50n,
+  });
   equal((await till.request({ amount: 60n, reference: "open" })).uri, sdk.open);
   const { id } = await payer.payRequest(sdk.open);
-  deepEqual(await till.outcome("open"), { state: "paid", id, returned: 0n });
+  deepEqual(await till.outcome("open"), { state: "paid", payments: [{ id, returned: 0n }], returned: 0n });
   const taking = await till.next();
   deepEqual([taking.id, taking.number, taking.disposition], [id, 1, "paid"]);
   paid.add(id).add(again.id);
 
   // This backup was made before the sale.
   const restored = await Till.open({ ...options, journal: inMemory(tillLines.slice(0, 3)) });
-  deepEqual(await restored.outcome("sold"), { state: "paid", id: sdk.sale, returned: 50n });
+  deepEqual(await restored.outcome("sold"), {
+    state: "paid",
+    payments: [{ id: sdk.sale, returned: 50n }],
+    returned: 50n,
+  });
 
   // This one has a request that was open, and whose time has run out since.
   const json = JSON.stringify({
@@ -90,7 +98,7 @@ for (const [name, reference, amount, id] of /** @type {const} */ ([
   const till = await Till.open({ network, account: wallet.account, wallet, journal: inMemory([]) });
   await till.request({ amount, reference, expiresInMs: 1 });
   const outcome = await till.outcome(reference);
-  equal(outcome.state === "paid" ? outcome.id : undefined, id);
+  equal(outcome.state === "paid" ? outcome.payments[0]?.id : undefined, id);
   for (const it of [till, wallet]) await it.close();
 }
 

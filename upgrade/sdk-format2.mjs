@@ -18,7 +18,11 @@ for (const _ of [1, 2]) {
   await payer.pay({ payee: accounts.bob, amount: 9n, reference: "sdk unsent" });
   equal((await shop.refund(sdk.sale, { amount: 50n, number: 1 })).id, sdk.refund);
   await rejects(shop.refund(sdk.sale, { amount: 201n }), { code: "too_much" });
-  deepEqual(await till.outcome("sold"), { state: "paid", id: sdk.sale, returned: 50n });
+  deepEqual(await till.outcome("sold"), {
+    state: "paid",
+    payments: [{ id: sdk.sale, returned: 50n }],
+    returned: 50n,
+  });
 
   equal((await till.request({ amount: 60n, reference: "open" })).uri, sdk.open);
   const { id } = await payer.payRequest(sdk.open);

@@ -84,7 +84,7 @@ class Format2(unittest.TestCase):
         unpaid = FACTS["requests"][2]["uri"]
         paid = net.wallet("alice", "pay", "--request", unpaid)[-1]
         sale = net.wallet("bob", "request", "--amount", 500, "--reference", "open", "--wait")[-1]
-        self.assertEqual(sale["id"], paid["id"])
+        self.assertEqual([it["id"] for it in sale["payments"]], [paid["id"]])
         net.wallet("cancels", "pay", "--request", unpaid)
 
         def it_is_back() -> bool:

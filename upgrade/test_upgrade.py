@@ -10,7 +10,7 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 from upgrade import sample
-from upgrade.case import ACCOUNTS, FACTS, NETWORK, SETTLE, Case
+from upgrade.case import ACCOUNTS, FACTS, NETWORK, SETTLE, Case, ids_in
 from upgrade.devnet import PATIENCE_S, Devnet, Json, ask, until
 
 
@@ -147,6 +147,7 @@ class Devnets(Case):
         self.upgrade_and_start()
         for before in FACTS["requests"]:
             now = self.checked_request(before["label"])
+            now["id"] = next(iter(ids_in(now)), None)
             self.assertEqual(now, now | before)
         sold, expired, unpaid = FACTS["requests"]
         paid = self.net.wallet("cancels", "pay", "--request", unpaid["uri"])[-1]
@@ -181,7 +182,7 @@ class Devnets(Case):
         self.upgrade_and_start()
         name, sold, brief = self.from_key("bob"), FACTS["requests"][0], ("--expires-in-s", 1, "--wait")
         again = self.request("sold", name=name)
-        self.assertEqual((again["state"], again.get("id")), ("paid", sold["id"]))
+        self.assertEqual((again["state"], ids_in(again)), ("paid", [sold["id"]]))
         # This order's one payment was late, and went back.
         lapsed = self.net.wallet(name, "request", "--amount", 500, "--reference", "expired", *brief, expect=1)
         self.assertEqual(lapsed[-1]["state"], "expired")
@@ -197,7 +198,7 @@ class Devnets(Case):
         self.upgrade_and_start()
         paid = self.net.wallet("cancels", "pay", "--request", FACTS["requests"][2]["uri"])[-1]
         other = self.from_key("bob")
-        until("the other till knows", lambda: self.request("open", name=other).get("id") == paid["id"])
+        until("the other till knows", lambda: ids_in(self.request("open", name=other)) == [paid["id"]])
         second = self.net.wallet("unsent", "pay", "--request", self.request("open", name=other)["uri"])[-1]
         for name in ("bob", other):
             takings = self.net.wallet(name, "wallet", "watch", "--count", 7)
@@ -232,7 +233,7 @@ class Devnets(Case):
         self.assertEqual(self.payment_of("open"), late["id"])
         self.assertEqual(self.net.wallet("bob", "wallet", "watch", "--count", 6)[-1]["disposition"], "paid")
         other = self.from_key("bob")
-        until("the other till knows", lambda: self.request("open", name=other).get("id") == late["id"])
+        until("the other till knows", lambda: ids_in(self.request("open", name=other)) == [late["id"]])
 
     def test_lost_disks_are_made_good_from_their_copies(self) -> None:
         for lost in ("data/bank-0", "mirrors/bank-1", "data/validator-1", "data/witness-2", "data/archive-0"):

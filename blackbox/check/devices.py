@@ -71,8 +71,10 @@ def every_terminal_says_what_the_log_does_and_none_pays(h: History) -> Iterator[
     paid = {payment.reference: id for id, payment in h.confirmed.items()}
     for order in _orders(h):
         id = paid.get(order["reference"].encode())
-        said = [(line["reference"], line["state"], line["id"]) for line in order["lines"][-1:]]
-        if said != [(order["reference"], "paid" if id else "expired", id)] or order["code"] != (not id):
+        said = [
+            (line["reference"], line["state"], [it["id"] for it in line["payments"]]) for line in order["lines"][-1:]
+        ]
+        if said != [(order["reference"], "paid" if id else "expired", [id] if id else [])] or order["code"] != (not id):
             yield f"{order['terminal']} ends with {order['code']} {said}, and the log has {id}: {order['error']}"
     for chain in h.events["chain"]:
         yield from (f"the shop paid {payment.id}" for payment in _paid_by(h, chain["account"]))

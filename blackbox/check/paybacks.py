@@ -24,6 +24,10 @@ def _naming(h: History) -> dict[tuple[str, bytes], list[Payment]]:
     return payments
 
 
+def _ids(line: dict) -> set[str]:
+    return {payment["id"] for payment in line["payments"]}
+
+
 def _changed_outcomes(h: History):
     for (shop, reference), lines in _requests(h).items():
         restored = [event["at"] for event in h.events["put back"] if event["account"] == shop]
@@ -32,17 +36,12 @@ def _changed_outcomes(h: History):
             is_ended = line["state"] in ("paid", "expired")
             if not is_ended and line["state"] != "open":
                 yield f"{reference.decode()} is {line['state']}, which is neither open nor an end"
-            # Of two right payments a backup may name either, for as long as neither has gone back.
+            # A backup may say that it does not know, or know fewer payments, but may give no other answer.
             is_restored = ended and any(ended["at"] < at < line["at"] for at in restored)
-            # A till that cannot tell which payment stays names none.
-            if ended and line["state"] == ended["state"] == "paid":
-                line = line | {"id": line["id"] or ended["id"]}
-            is_renamed = ended and ended["id"] and line["id"] != ended["id"]
-            is_other = is_renamed and not (is_restored or h.pay_backs.get(ended["id"]))
-            if ended and (line["state"] != ended["state"] or is_other):
-                # A backup may say that it does not know, but may give no other answer.
-                if is_ended or not is_restored:
-                    yield f"{reference.decode()} was {ended['state']} {ended['id']}, then {line['state']} {line['id']}"
+            if ended and line["state"] != ended["state"] and (is_ended or not is_restored):
+                yield f"{reference.decode()} was {ended['state']}, then {line['state']}"
+            if ended and not is_restored and _ids(ended) - _ids(line):
+                yield f"{reference.decode()} had the payments {_ids(ended)}, then {_ids(line)}"
             ended = line if is_ended else ended
 
 
@@ -63,18 +62,18 @@ def a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment(h: Histor
             timely = {p.id for p in naming[key] if p.amount == line["amount"] and named.dates_fit(p)}
             if line["state"] == "expired" and timely:
                 yield f"{line['reference']} has expired, though {timely} paid it"
-            if not timely or line["id"] not in {*timely, None} if line["state"] == "paid" else line["id"]:
-                yield f"{line['reference']} is {line['state']} by {line['id']}"
+            if _ids(line) - timely or bool(_ids(line)) != (line["state"] == "paid"):
+                yield f"{line['reference']} is {line['state']} by {_ids(line)}"
             if line["state"] == "expired" and line["at"] < line["expires_at"]:
                 yield f"{line['reference']} expired early"
 
 
 @check("D33")
-def a_paid_request_names_its_payment_in_the_end(h: History):
+def a_paid_request_knows_its_refunds_in_the_end(h: History):
     """The last question comes once all that is unwanted has gone back, and is repeated through a fault."""
     for *_, last in _requests(h).values():
-        if last["state"] == "paid" and not last["id"]:
-            yield f"{last['reference']} is paid, and names no payment"
+        if last["state"] == "paid" and last["returned"] is None:
+            yield f"{last['reference']} is paid, and does not say what has gone back"
 
 
 @check("D33", STUCK)
@@ -82,10 +81,14 @@ def what_paid_no_request_goes_back_and_what_paid_one_stays(h: History):
     naming, outcomes = _naming(h), set()
     for key, (*_, last) in _requests(h).items():
         outcomes.add(last["state"])
-        for payment in naming[key]:
-            returned = sum(back.amount for back in h.pay_backs[payment.id] if back.pays_back.number == 0)
-            if returned != (0 if payment.id == last["id"] else payment.amount):
-                yield f"{last['reference']} was paid by {last['id']}, and {returned} of {payment.id} went back"
+        returned = {
+            payment: sum(back.amount for back in h.pay_backs[payment.id] if back.pays_back.number == 0)
+            for payment in naming[key]
+        }
+        kept = {payment.id for payment, amount in returned.items() if not amount}
+        if len(kept) != (last["state"] == "paid") or kept - _ids(last):
+            yield f"{last['reference']} is {last['state']} by {_ids(last)}, and the shop has kept {kept}"
+        yield from (f"{it.id} went back in part" for it, amount in returned.items() if amount not in (0, it.amount))
     if h.has("checkouts") and outcomes != {"paid", "expired"}:
         yield f"the requests ended as {sorted(outcomes)}"
 

@@ -92,18 +92,16 @@ class Shop:
         """Until every request has ended, and whatever paid none has gone back."""
         await self._ask_all()
         for attempt in itertools.count(1):
-            paying = {request["id"] for request in self.requests.values()}
-            unwanted = [payment for payment in self.sent if payment.id not in paying]
             if all(request["state"] in ENDED for request in self.requests.values()):
-                if all(await asyncio.gather(*map(self._has_gone_back, unwanted))):
+                if all(await asyncio.gather(*map(self._keeps_only_its_sale, self.requests.values()))):
                     break
             await self.purse.wallet("watch", timeout_s=self.session.random.uniform(0.2, self.longest_life_s(attempt)))
             await self._ask_all()
         await self.purse.wallet("watch", timeout_s=1)
         await self._ask_all()
-        # A new process names a payment only while most archives answer.
+        # A new process knows what has gone back only while most archives answer.
         until = now() + PATIENCE_S * SECOND
-        while now() < until and any(it["state"] == "paid" and not it["id"] for it in self.requests.values()):
+        while now() < until and any(it["returned"] is None for it in self.requests.values()):
             await self._ask_all()
 
     def longest_life_s(self, attempt: int) -> float:
@@ -113,6 +111,11 @@ class Shop:
     async def _ask_all(self) -> None:
         for order in ORDERS:
             await self._ask(order)
+
+    async def _keeps_only_its_sale(self, request: dict) -> bool:
+        sent = [it for it in self.sent if it.reference == request["reference"].encode()]
+        left = {it.id for it in sent if not await self._has_gone_back(it)}
+        return len(left) <= 1 and left <= {it["id"] for it in request["payments"]}
 
     async def _has_gone_back(self, payment: Payment) -> bool:
         url = f"{self.session.network.archives[-1]}/v1/payments?reference={pay_back_reference(payment.id, 0).hex()}"

@@ -27,8 +27,8 @@ async function request(till) {
   const [expiresAt, expiresInMs] = [BigInt(values["expires-at"]), 1000 * Number(values["expires-in-s"])];
   const order = { amount: BigInt(values.amount), reference: values.reference, expiresAt, expiresInMs };
   const uri = new URL((await till.request(order)).uri);
-  const { state, id = null } = values.wait ? await till.outcome(values.reference) : { state: "open" };
-  print({ uri: uri.href, payee: uri.pathname, reference: uri.searchParams.get("reference"), expires_at: expiresAt, state, id });
+  const { state, payments = [] } = values.wait ? await till.outcome(values.reference) : { state: "open" };
+  print({ uri: uri.href, payee: uri.pathname, reference: uri.searchParams.get("reference"), expires_at: expiresAt, state, payments: payments.map(({ id, returned }) => ({ id, returned: returned === null ? null : Number(returned) })) });
   await till.close();
   process.exit(state === "expired" ? 1 : 0);
 }

@@ -94,23 +94,24 @@ class Market:
         while purse and not outcome.done() and (await self._attempt(purse, reference, "--request", uri))["code"]:
             await asyncio.wait([outcome], timeout=0.5)
         verdict(bool((await asyncio.wait([outcome], timeout=2 * OVERTIME_S))[0]), f"{reference} does not end")
-        state, id = outcome.result()
+        state, payments = outcome.result()
         self.counts[f"sales {state}"] += 1
         if state == "paid" and purse:
-            self._note(reference, id) if id else None
+            for payment in payments:
+                self._note(reference, payment["id"])
             await self._insist(purse, reference, "--request", uri)
         else:
-            verdict(state == "expired" and not bill.id, f"the till says {state} {id} of {bill}")
+            verdict(state == "expired" and not bill.id, f"the till says {state} {payments} of {bill}")
 
     async def _buy_at_the_shop(self, purse: Purse | None) -> None:
         path, amount = f"sales/order-{next(self.numbers)}", self.chance.randint(1, 20)
         life_s = self.chance.choice((BRIEF_S, AMPLE_S)) if purse else 2
         uri = (await self.shop.get("PUT", path, {"amount": str(amount), "expires_in_s": life_s}))["uri"]
 
-        async def outcome() -> tuple[str, str | None]:
+        async def outcome() -> tuple[str, list[dict[str, Any]]]:
             while (sale := await self.shop.get("GET", f"{path}?wait_s=5"))["state"] == "open":
                 pass
-            return sale["state"], sale["payment"]
+            return sale["state"], sale["payments"]
 
         await self._buy(purse, self.bob, uri, amount, asyncio.create_task(outcome()))
 
@@ -121,10 +122,10 @@ class Market:
         if not (lines := (await self.stall.command("request", *terms))["lines"]):
             return await asyncio.sleep(0.5)
 
-        async def outcome() -> tuple[str, str | None]:
+        async def outcome() -> tuple[str, list[dict[str, Any]]]:
             while not (ended := (await self.stall.command("request", *terms, "--wait"))["lines"]):
                 await asyncio.sleep(0.5)
-            return ended[-1]["state"], ended[-1]["id"]
+            return ended[-1]["state"], ended[-1]["payments"]
 
         buyer = purse if self.chance.random() < 0.7 else None
         await self._buy(buyer, self.stall.account, lines[0]["uri"], amount, asyncio.create_task(outcome()))

@@ -143,21 +143,13 @@ async def a_shops_server_is_safe_to_ask_again(stage: Stage) -> str:
             await asyncio.sleep(stage.chance.uniform(0, 0.2))
             is_kept = (await server.ask("DELETE", f"sales/{code['reference']}")).status != 200
         id, sale = (await paying)["id"], await server.get("GET", f"{path}?wait_s=60")
-
-        async def names_its_payment() -> bool:
-            """A server that has restarted since the payment names it only while most archives answer."""
-            sale.update(await server.get("GET", path))
-            verdict(sale["state"] == "paid", f"a sale that was paid is {sale}")
-            return bool(sale["payment"])
-
-        if (sale["state"], sale["payment"], sale["returned"]) == ("paid", None, None):
-            await expect(names_its_payment, "a paid sale names its payment")
-        expected = ("given_up", None) if number % 2 and not is_kept else ("paid", id)
-        verdict((sale["state"], sale["payment"]) == expected, f"a sale that was {expected} is {sale}")
-        owed[id] = 30 if sale["payment"] else 100
-        if sale["payment"]:
+        expected = "given_up" if number % 2 and not is_kept else "paid"
+        ids = [it["id"] for it in sale["payments"]]
+        verdict(sale["state"] == expected and ids in ([id], [id] * (expected == "paid")), f"it was {expected}: {sale}")
+        owed[id] = 30 if expected == "paid" else 100
+        if expected == "paid":
             kept.add(id)
-            await server.get("PUT", f"payments/{id}/refunds/1", {"amount": "30"})
+            await server.get("PUT", f"{path}/refunds/1", {"amount": "30"})
         return str(
             (await server.get("POST", "payments", {"to": alice, "amount": "7", "reference": f"bill-{number}"}))["id"]
         )

@@ -52,7 +52,10 @@ async def a_sale_takes_one_request_from(stage: Stage, variant: str) -> str:
         waiting = asyncio.create_task(call("GET", f"http://{shop.address}/v1/sales/{label}?wait_s=5", token=shop.token))
         await asyncio.sleep(0.2)
         id = (await stage.command("pay", "--wallet", purse.name, "--request", uri, sdk=purse.sdk))["id"]
-        verdict((sale := await waiting).body.get("payment") == id, f"{id} has paid, and the sale is {sale}")
+        verdict(
+            (sale := await waiting).body.get("payments") == [{"id": id, "returned": "0"}],
+            f"{id} has paid, and the sale is {sale}",
+        )
 
     for label in ("first", "second"):
         await sell(label)
@@ -62,7 +65,9 @@ async def a_sale_takes_one_request_from(stage: Stage, variant: str) -> str:
         await sell(f"order-{number}")
     asked = await requests(stage) - before
     serving.cancel()
-    # Once a minute the till asks its bank, and asks an archive for what its delivery nodes may have hidden.
+    # While it sells, the till asks its bank every 5 s whether the account is still open.
+    asked -= Counter({"bank /v1/accounts/{account}": 1 + (now() - began) // (5 * SECOND)})
+    # Once a minute it asks its bank anyway, and asks an archive for what its delivery nodes may have hidden.
     minutes = 1 + (now() - began) // (60 * SECOND)
     asked -= Counter(dict.fromkeys(("bank /v1/accounts/{account}", "archive /v1/accounts/{account}/receipts"), minutes))
     return verdict(asked == {"gateway /v1/payments": SALES}, f"{SALES} sales asked {dict(asked)}")

@@ -48,10 +48,11 @@ class Shop:
         self.orders[label] = "request", "--amount", PRICE, "--reference", label, *life
         return await self.run(*self.orders[label])
 
-    async def ends_as(self, label: str, state: str) -> str:
+    async def ends_as(self, label: str, state: str) -> list[str]:
+        """Returns the request's payments that have not gone back."""
         done = await self.attempt(*self.orders[label], "--wait", timeout_s=120)
         verdict([line["state"] for line in done["lines"][-1:]] == [state], f"{label} is not {state}: {done}")
-        return str(done["lines"][-1]["id"])
+        return [it["id"] for it in done["lines"][-1]["payments"] if it.get("returned") != PRICE]
 
     async def sign(
         self, request: dict[str, Any], amount: int = PRICE, is_late: bool = False
@@ -107,10 +108,15 @@ async def a_lost_request_is_opened_again(stage: Stage, variant: str) -> str:
     async def has_returned_one() -> bool:
         return any([await stage.has_balance(it, PRICE) for it in payers.values()])
 
-    # A sale that was paid twice names no payment until one has gone back.
     async with shop.till():
         await expect(has_returned_one, "one of the two goes back")
-    buyer = payers.pop(await shop.ends_as("tea", "paid"))
+    kept = [id for id, payer in payers.items() if not await stage.has_balance(payer, PRICE)]
+
+    async def lists_the_one_that_stays() -> bool:
+        return await shop.ends_as("tea", "paid") == kept
+
+    await expect(lists_the_one_that_stays, "the till shows that the other has gone back")
+    buyer = payers.pop(kept[0])
     await shop.ends_as("cake", "expired")
     await shop.pays_back([*payers.values(), latecomer])
     return verdict(await stage.has_balance(buyer, 0), "the sale stays, and the other two go back")

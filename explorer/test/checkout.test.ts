@@ -1,11 +1,12 @@
-import { deepEqual, equal } from "node:assert/strict";
+import { deepEqual, equal, notEqual } from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { type TestContext, test } from "node:test";
-import { parseAccount, parseRequest, SecretKey } from "@tallyline/sdk";
+import { setTimeout as sleep } from "node:timers/promises";
+import { parseAccount, parseRequest, SecretKey, Till } from "@tallyline/sdk";
 import type { Page } from "playwright-core";
 import decodeQR from "qr/decode.js";
-import { Devnet, eventually, PATIENCE_MS } from "../../sdk/typescript/test/devnet.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS } from "../../sdk/typescript/test/devnet.js";
 import { launch } from "./browser.js";
 
 const shows = (page: Page, text: string) => page.getByText(text).waitFor();
@@ -163,5 +164,71 @@ test("the checkout's cashier hears of a late sale and of a refund that failed", 
   await eventually("it is credited", async () => (await office.balance().catch(() => 0n)) === 1250n);
   await press(till, "Refund all");
   await Promise.all([shows(till, "Refunded 12.50 EUR"), shows(phone, "100.00 EUR")]);
+  deepEqual(faults, []);
+});
+
+test("on a slow line, the checkout says nothing that it has to take back", {
+  timeout: 5 * PATIENCE_MS,
+}, async (t) => {
+  const { devnet, url, faults, till, phone } = await openShop(t);
+  await till.route("**/v1/**", async (route) => {
+    if (!route.request().url().includes("/receipts")) await sleep(200);
+    await route.continue().catch(() => {});
+  });
+  // Every text that the screen has had since the page was loaded.
+  await till.addInitScript(`{
+    window.said = [];
+    new MutationObserver(() => said.push(document.getElementById("status")?.textContent))
+      .observe(document, { subtree: true, childList: true });
+  }`);
+  const hasSaid = async (text: string) => String(await till.evaluate("said.join()")).includes(text);
+  const status = (text: string) => till.getByRole("status").getByText(text).waitFor();
+  const name = () => till.locator("#name").textContent();
+  const pay = async () => {
+    await status("Scan to pay");
+    await phone.goto(url + (await till.getByRole("link").getAttribute("href")));
+    await press(phone, "Pay 12.50 EUR");
+  };
+
+  const button = till.getByRole("button", { name: "New order" });
+  await button.click({ trial: true });
+  const { x = 0, y = 0 } = (await button.boundingBox()) ?? {};
+  await till.mouse.click(x + 20, y + 20);
+  await till.mouse.click(x + 20, y + 20);
+  await pay();
+  await status("Paid, and final");
+  await till.reload();
+  await status("Paid, and final");
+  equal(await hasSaid("Scan to pay"), false);
+
+  const first = await name();
+  await devnet.pausing("validator", [0, 1], async () => {
+    await press(till, "Refund 2.50 EUR");
+    await till.reload();
+    await status("A refund is on its way");
+    await press(till, "Put it aside");
+    await press(till, "New order");
+  });
+  await pay();
+  await status("Paid, and final");
+  equal(await hasSaid("has not gone through"), false);
+
+  const second = await name();
+  notEqual(first, second);
+  await press(till, `${first}: Refunded 2.50 EUR`);
+  equal(await name(), first);
+  await press(till, `${second}: Paid, and final`);
+
+  const stale = await Till.open({
+    network: devnet.network,
+    journal: inMemory([]),
+    account: (await devnet.wallet(await devnet.customer())).account,
+    requestSecret: "07".repeat(32),
+  });
+  t.after(() => stale.close());
+  const { uri } = await stale.request({ amount: 1250n, reference: "old", expiresInMs: 1 });
+  await phone.goto(`${url}phone#${encodeURIComponent(uri)}`);
+  await press(phone, "Pay 12.50 EUR");
+  await shows(phone, "This code has expired. Ask for a new one.");
   deepEqual(faults, []);
 });

@@ -94,42 +94,42 @@ def each_till_shows_each_payment_once_with_its_terms(h: Bulk) -> Iterator[str]:
         yield from (f"{name} shows other terms for {it['id']}" for it in false)
 
 
-def outcomes(h: Bulk) -> list[tuple[tuple[str, bytes], tuple[str, Any]]]:
-    """All that the shops said of requests, in order: the payee and reference, and the state and the payment."""
+def outcomes(h: Bulk) -> list[tuple[tuple[str, bytes], dict[str, Any]]]:
+    """All that the shops said of requests, in order, each beside its payee and reference."""
     lines = (line for it in _commands(h) if it.get("request") for line in it["lines"] if "state" in line and h.log)
-    return [((line["payee"], line["reference"].encode()), (line["state"], line["id"])) for line in lines]
+    return [((line["payee"], line["reference"].encode()), line) for line in lines]
 
 
 @check("D33 B19")
 def no_requests_outcome_changes(h: Bulk) -> Iterator[str]:
-    """Of two right payments it may come to name the other, but only if one of them goes back."""
-    backs, last = pay_backs(h), dict[tuple[str, bytes], tuple[str, Any]]()
-    for key, outcome in outcomes(h):
-        before = last.get(key, ("open", None))
-        # A till that cannot tell which payment stays names none.
-        if before[0] == outcome[0] == "paid" and not (before[1] and outcome[1]):
-            last[key] = "paid", before[1] or outcome[1]
-            continue
-        last[key] = outcome
-        ids = (before[1], outcome[1]) if before[0] == outcome[0] == "paid" else ()
-        is_exchanged = any(sum(amount for _, amount in backs[id]) == _terms(h, id)[2] for id in ids)
-        if before not in (outcome, ("open", None)) and not is_exchanged:
-            yield f"{key}: {before}, {outcome}"
+    last = dict[tuple[str, bytes], str]()
+    for key, line in outcomes(h):
+        if last.get(key, "open") not in (line["state"], "open"):
+            yield f"{key}: {last[key]}, {line['state']}"
+        last[key] = line["state"]
 
 
 @check("D33")
-def each_paid_request_names_its_payment_in_the_end(h: Bulk) -> Iterator[str]:
-    yield from (f"{key} names no payment" for key, last in dict(outcomes(h)).items() if last == ("paid", None))
+def each_paid_request_knows_its_refunds_in_the_end(h: Bulk) -> Iterator[str]:
+    last = dict(outcomes(h))
+    yield from (f"{key} does not say what has gone back" for key, it in last.items() if it["returned"] is None)
 
 
 @check("D33", STUCK)
 def each_request_ends_and_its_money_is_kept_or_returned(h: Bulk) -> Iterator[str]:
-    backs, last = pay_backs(h), dict(outcomes(h))
-    yield from (f"{key} never ended" for key, (state, _) in last.items() if state == "open")
+    backs, last, kept = pay_backs(h), dict(outcomes(h)), Counter[tuple[str, bytes]]()
+    holding = Counter[tuple[str, bytes]]()
+    yield from (f"{key} never ended" for key, line in last.items() if line["state"] == "open")
     for payment in paid(h):
-        if outcome := last.get((str(payment.payee), payment.reference)):
-            is_kept = outcome[1] == payment.id
-            # Of one that paid no request, a refund may have returned a part already.
-            returned = sum(amount for number, amount in backs[payment.id] if number == 0 or not is_kept)
-            if returned != payment.amount * (not is_kept):
-                yield f"{payment.id[:12]} was both kept and returned, or neither"
+        if line := last.get(key := (str(payment.payee), payment.reference)):
+            is_listed = any(it["id"] == payment.id for it in line["payments"])
+            is_turned_down = any(number == 0 for number, _ in backs[payment.id])
+            left = payment.amount - sum(amount for _, amount in backs[payment.id])
+            if left and (is_turned_down or not is_listed):
+                yield f"{payment.id[:12]} was neither kept nor returned"
+            # A sale stays paid if the merchant refunds all of it, and a second payment then takes its place.
+            kept[key] += is_listed and not is_turned_down
+            holding[key] += left > 0
+    for key, line in last.items():
+        if bool(kept[key]) != (line["state"] == "paid") or holding[key] > 1:
+            yield f"{key} is {line['state']}, and the shop has kept {kept[key]} payments"

@@ -441,7 +441,9 @@ def a_till_shows_another_amount(h):
 
 
 def say_of_a_request(h, reference, *states, payee="a shop"):
-    said = [{"payee": payee, "reference": reference, "state": state, "id": None} for state in states]
+    said = [
+        {"payee": payee, "reference": reference, "state": state, "payments": [], "returned": None} for state in states
+    ]
     h.events["command"].append({"wallet": "shop-0", "request": True, "lines": said})
 
 
@@ -451,8 +453,8 @@ def a_request_opens_again(h):
     say_of_a_request(h, "order", "expired", "open")
 
 
-@by("each_paid_request_names_its_payment_in_the_end")
-def a_sale_never_names_its_payment(h):
+@by("each_paid_request_knows_its_refunds_in_the_end")
+def a_sale_never_says_what_has_gone_back(h):
     say_of_a_request(h, "order", "open", "paid")
 
 

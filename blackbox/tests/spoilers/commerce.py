@@ -32,11 +32,14 @@ def last_words(h: History) -> dict[bytes, dict]:
 
 
 def a_sale(h: History) -> dict:
-    return next(line for line in last_words(h).values() if line["state"] == "paid")
+    """It has the `id` of the payment that the shop has kept."""
+    sale = next(line for line in last_words(h).values() if line["state"] == "paid")
+    ids = (it["id"] for it in sale["payments"])
+    return sale | {"id": next(id for id in ids if all(back.pays_back.number for back in h.pay_backs[id]))}
 
 
 def call_expired(h: History, sale: dict) -> None:
-    line = sale | {"state": "expired", "id": None}
+    line = sale | {"state": "expired", "payments": []}
     h.events["command"].append({"action": "request", "at": 2**62, "lines": [line]})
 
 
@@ -159,14 +162,14 @@ def a_paid_request_expires(h):
     call_expired(h, a_sale(h))
 
 
-@caught_by("a_paid_request_names_its_payment_in_the_end", "checkouts")
-def a_paid_request_names_no_payment(h):
-    h.events["command"].append({"action": "request", "at": 2**62, "lines": [a_sale(h) | {"id": None}]})
+@caught_by("a_paid_request_knows_its_refunds_in_the_end", "checkouts")
+def a_paid_request_never_says_what_has_gone_back(h):
+    h.events["command"].append({"action": "request", "at": 2**62, "lines": [a_sale(h) | {"returned": None}]})
 
 
 @caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
 def a_till_that_has_forgotten_nothing_is_undecided(h):
-    line = a_sale(h) | {"state": "undecided", "id": None}
+    line = a_sale(h) | {"state": "undecided", "payments": []}
     h.events["command"].insert(0, {"action": "request", "at": 0, "lines": [line]})
 
 

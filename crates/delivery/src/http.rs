@@ -105,7 +105,7 @@ pub(crate) fn routes(
 }
 
 /// The payments that others make to an account, each as it is confirmed, as an endless run of pages. The first page comes at
-/// once, and another at least every 15 s.
+/// once, and another at least every 5 s.
 #[utoipa::path(get, path = "/v1/accounts/{account}/receipts",
     params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), StreamQuery),
     responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),

@@ -36,9 +36,9 @@ pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::er
     let requests = till.requests();
     let request = requests.open(PRICE, bill, Duration::from_secs(300)).await?;
     println!("{}\nThe bill to pay is {:?}.", request.to_uri(&network), request.reference);
-    let RequestState::Paid(Some(id)) = requests.outcome(request.reference).await? else {
+    if requests.outcome(request.reference).await? != RequestState::Paid {
         return Err(format!("{bill} has expired").into());
-    };
-    println!("{bill} is paid by {id}, and that is final");
+    }
+    println!("{bill} is paid, and that is final");
     Ok(())
 }

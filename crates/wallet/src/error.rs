@@ -62,6 +62,8 @@ pub enum Error {
     NoWallet,
     #[error("the till has no request with this reference")]
     UnknownRequest,
+    #[error("the sale is not paid, so there is nothing to refund")]
+    Unpaid,
     #[error("it is not known yet whether the sale is paid or given up; retry later")]
     MayBePaid,
     #[error(

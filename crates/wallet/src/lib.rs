@@ -41,8 +41,8 @@ pub use tallyline_payer::{
 };
 pub use tallyline_poll::Basis;
 pub use till::{
-    Disposition, Findings, Holdup, Inbox, Learned, OldEnd, Opener, Order, Reach, RequestState, Requests,
-    Returned, Standing, Taking, Takings, Terminal, Till, VoteTimes, is_news, sale,
+    CaughtUp, Disposition, Findings, Holdup, Inbox, Learned, OldEnd, Opener, Order, Reach, RequestState,
+    Requests, Returned, SalePayment, Standing, Taking, Takings, Terminal, Till, VoteTimes, is_news, sale,
 };
 pub use wallet::{Foreseen, Pending, Wallet, WalletOptions};
 pub(crate) use watch::Listed;

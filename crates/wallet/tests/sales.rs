@@ -16,11 +16,11 @@ fn read<T: DeserializeOwned>(value: &Value) -> T {
 #[test]
 fn each_sale_gets_its_verdict() {
     for case in cases(include_str!("../../../vectors/sales.jsonl")) {
-        let Verdict { state, sale, is_claimed, rulings } = read::<Sale>(&case["sale"]).judge();
+        let Verdict { state, sale, returned, is_claimed, rulings } = read::<Sale>(&case["sale"]).judge();
         let rulings = Vec::from_iter(rulings.into_iter().map(|Ruling { disposition, debt, returned }| {
             json!({"disposition": disposition.ok(), "awaits": disposition.err(), "debt": debt, "returned": returned})
         }));
-        let verdict = json!({"state": state, "sale": sale, "is_claimed": is_claimed, "rulings": rulings});
+        let verdict = json!({"state": state, "sale": sale, "returned": returned, "is_claimed": is_claimed, "rulings": rulings});
         assert_eq!(verdict, case["verdict"], "{}", case["name"]);
     }
 }
@@ -80,7 +80,7 @@ fn a_request_that_its_opener_has_ended_gets_no_decision() {
         (Findings::default(), RequestState::Open),
         (
             Findings { shown: vec![(id, terms, VoteTimes::at(Timestamp(1)))], ..Findings::default() },
-            RequestState::Paid(None),
+            RequestState::Paid,
         ),
         (Findings { has_expired: true, ..Findings::default() }, RequestState::Expired),
     ] {

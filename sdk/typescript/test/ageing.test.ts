@@ -13,7 +13,7 @@ import {
   type Wallet,
   type WalletOptions,
 } from "@tallyline/sdk";
-import { Devnet, PATIENCE_MS } from "./devnet.js";
+import { Devnet, PATIENCE_MS, saleOf } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
 describe("a long journal", { timeout: 5 * PATIENCE_MS }, () => {
@@ -151,7 +151,7 @@ describe("a long journal", { timeout: 5 * PATIENCE_MS }, () => {
     try {
       equal((await again.request({ amount: 2n, reference: "order-7" })).uri, requests[7]?.uri);
       const outcome = await again.outcome("order-7");
-      equal(outcome.state === "paid" && outcome.id, paid[7]?.id);
+      equal(saleOf(outcome), paid[7]?.id);
       await again.accept(paid[7]?.proof ?? "");
       const tip = await customer.pay({ payee: account, amount: 1n, reference: "tip" });
       equal((await takeUntil(again, [tip.id])).length, 1);

@@ -7,7 +7,6 @@ import {
   BankOperator,
   call,
   Network,
-  type Outcome,
   type PaymentRequest,
   payBackOf,
   qrCode,
@@ -17,7 +16,7 @@ import {
   type Wallet,
 } from "@tallyline/sdk";
 import { treasuryOf } from "../src/protocol/account.js";
-import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, saleOf, TALLYLINE } from "./devnet.js";
 import { EMPTY, liar, says } from "./liar.js";
 import { network as otherNetwork } from "./vectors.js";
 
@@ -38,10 +37,8 @@ async function beforeTheExpiry<T extends { request: PaymentRequest }>(
     if (begun && !hasExpired(begun.request)) return untilExpiry(begun.request).then(() => begun);
   }
 }
-const paidBy = (id: string, returned = 0n) => ({ state: "paid", id, returned });
+const paidBy = (id: string, returned = 0n) => ({ state: "paid", payments: [{ id, returned }], returned });
 const expired = ({ expiresAt }: PaymentRequest) => ({ state: "expired", expiresAt });
-/** For a till that cannot ask the archives what has gone back. */
-const saleOf = (outcome: Outcome) => outcome.state === "paid" && outcome.id;
 /** The request as a bill, which a wallet pays even after its expiry. */
 const billOf = (request: PaymentRequest) => ({ ...request, expiresAt: undefined });
 
@@ -552,7 +549,11 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     shop.restore(true);
     const { till } = await shop.open({ archives: [hiding, NOWHERE, `${NOWHERE}/`] });
     await till.accept(paid.proof);
-    deepEqual(await till.outcome("tea"), { state: "paid", id: null, returned: null });
+    deepEqual(await till.outcome("tea"), {
+      state: "paid",
+      payments: [{ id: paid.id, returned: null }],
+      returned: null,
+    });
   });
 
   test("finds a merchant's refund past an archive that hides it", async (t) => {
@@ -603,7 +604,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const { archives, ...online } = options;
     const again = await Till.open({ ...online, journal: { ...journal, append: async () => {} } });
     t.after(() => again.close());
-    await eventually("it names the payment", async () => saleOf(await again.outcome("tea")) === id);
+    await eventually("it lists the payment", async () => saleOf(await again.outcome("tea")) === id);
   });
 
   test("does not expire beside a payment, though a liar shows the archives' statements on another request", async (t) => {
@@ -672,12 +673,22 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const { disposition, returned } = await misled.till.next();
     deepEqual([disposition, returned], ["duplicate", 100n]);
     await eventually("it has found its pay-back", () => toOthers(misled.wallet)[0]?.state === "confirmed");
-    equal(saleOf(await misled.till.outcome("tea")), null);
+    equal(saleOf(await misled.till.outcome("tea")), id);
     await misled.close();
     const { till, wallet } = await shop.open();
     deepEqual(
       [await till.outcome("tea"), await wallet.balance(), paidBack(wallet)],
-      [paidBy(id), 1100n, [second.id]],
+      [
+        {
+          ...paidBy(id),
+          payments: [
+            { id: second.id, returned: 100n },
+            { id, returned: 0n },
+          ],
+        },
+        1100n,
+        [second.id],
+      ],
     );
   });
 

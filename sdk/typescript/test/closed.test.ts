@@ -2,7 +2,7 @@ import { deepEqual, equal, rejects } from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { accountOf, fetchAllowance, parsePass, readVeils, SecretKey, Till } from "@tallyline/sdk";
 import { applicantOf, application, isPassOf } from "../src/protocol/pass.js";
-import { Devnet, eventually, inMemory, PATIENCE_MS, promisedMs } from "./devnet.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, promisedMs, saleOf } from "./devnet.js";
 import { cases, network, outcome } from "./vectors.js";
 
 test("the vectors of passes, applications and veils", () => {
@@ -64,7 +64,7 @@ describe("on a closed network", { timeout: 3 * PATIENCE_MS }, () => {
       const till = await Till.open({ ...terminal, journal: inMemory(lines) });
       const { uri } = await till.request({ amount: 100n, reference });
       const { id } = await phone.payRequest(uri);
-      equal(((await till.outcome(reference)) as { id?: string }).id, id);
+      equal(saleOf(await till.outcome(reference)), id);
       await till.close();
       return { uri, id };
     };

@@ -14,6 +14,7 @@ import {
   call,
   type Journal,
   Network,
+  type Outcome,
   SecretKey,
   Wallet,
   type WalletOptions,
@@ -186,3 +187,10 @@ export const inMemory = (lines: string[] = []): Journal => ({
   append: async (line) => void lines.push(line),
   close: async () => {},
 });
+
+/** A paid outcome's only payment, or the only one that has not gone back. */
+export function saleOf(outcome: Outcome, price = 100n): string | undefined {
+  const all = outcome.state === "paid" ? outcome.payments : [];
+  const [only, other] = all.length > 1 ? all.filter((it) => it.returned !== price) : all;
+  return other ? undefined : only?.id;
+}

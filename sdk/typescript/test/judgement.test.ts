@@ -6,15 +6,11 @@ import { giveUpMark, isRevocable, parseReference } from "../src/protocol/request
 import { isRuledOut, judge } from "../src/till/sale.js";
 import { cases } from "./vectors.js";
 
-/** A case as the SDK spells it: in camel case, with bigints, and with no null but `returned` and `paid`. */
+/** A case as the SDK spells it: in camel case, with bigints, and with no null but `returned`. */
 function respelled(given: object) {
   const text = JSON.stringify(given).replace(/_([a-z])(?=[a-z_]*":)/g, (_, letter) => letter.toUpperCase());
   return JSON.parse(text, (name, value) =>
-    typeof value === "number"
-      ? BigInt(value)
-      : ["returned", "paid"].includes(name)
-        ? value
-        : (value ?? undefined),
+    typeof value === "number" ? BigInt(value) : name === "returned" ? value : (value ?? undefined),
   );
 }
 

@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { Network, Till } from "@tallyline/sdk";
-import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, saleOf, TALLYLINE } from "./devnet.js";
 
 test("they learn a validator's and a bank's new keys, and keep them", {
   timeout: 3 * PATIENCE_MS,
@@ -56,7 +56,7 @@ test("they learn a validator's and a bank's new keys, and keep them", {
   stops.push(() => till.close());
   const sell = async (reference: string) => {
     const { id } = await phone.payRequest((await till.request({ amount: 100n, reference })).uri);
-    equal(((await till.outcome(reference)) as { id?: string }).id, id);
+    equal(saleOf(await till.outcome(reference)), id);
   };
   await sell("tea");
   await change("validator", 5, "new-key --config config/validator-5.toml");

@@ -10,7 +10,7 @@ import { JournalWriter } from "../src/journal/journal.js";
 import { payBackOf } from "../src/protocol/payback.js";
 import { oldReferenceOf } from "../src/protocol/request.js";
 import { Roles } from "../src/till/roles.js";
-import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, saleOf, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
 const NOWHERE = "http://127.0.0.1:1";
@@ -75,9 +75,7 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     });
     equal(said, "doubtful");
     await devnet.archived((await wallet.refund(first)).id);
-    await eventually("the second is the sale", async () =>
-      JSON.stringify(await till.outcome("tea")).includes(second.id),
-    );
+    await eventually("the second is the sale", async () => saleOf(await till.outcome("tea")) === second.id);
   });
 
   test("a second payment that is heard first undoes no refund", async (t) => {
@@ -136,7 +134,7 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
       const till = await open(t, { account, wallet: rekeyed, journal: inMemory(lines) });
       equal((await till.next()).disposition, "paid");
       deepEqual(await till.request({ ...TEA, expiresAt: tea.expiresAt }), tea);
-      equal(((await till.outcome("tea")) as { id?: string }).id, id);
+      equal(saleOf(await till.outcome("tea")), id);
       await pay(till, cake.uri);
       equal((await till.next()).disposition, "paid");
       const duplicate = await pay(till, cake.uri);
@@ -209,7 +207,7 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
       bigint,
       bigint,
     ];
-    equal(((await outcomeAt(deadline)) as { id?: string }).id, id);
+    equal(saleOf(await outcomeAt(deadline)), id);
     deepEqual(await outcomeAt(before), { state: "open", expiresAt: before, isSalePaid: true });
     await eventually("its time is up", () => BigInt(Date.now()) * 1000n > after);
     deepEqual(await outcomeAt(after), { state: "expired", expiresAt: after, isSalePaid: true });
@@ -227,21 +225,48 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     equal((await (await open(t, { ...terminal, journal: inMemory(lines) })).outcome("tea")).state, "paid");
   });
 
-  test("a sale names no payment that may have gone back, or that may yet", async (t) => {
+  test("a sale lists its payments, and a refund by its label finds the one that stays", async (t) => {
     const [{ wallet, terminal }, lines] = [await shop(), [] as string[]];
-    const idAt = async (till: Till) => ((await till.outcome("tea", patiently())) as { id?: string }).id;
     const lane = await open(t, { ...terminal, journal: inMemory(lines) });
-    const { uri } = await lane.request(TEA);
-    const [backup, sale] = [[...lines], await pay(lane, uri)];
-    equal(await idAt(lane), sale.id);
-    const second = await pay(lane, uri);
-    equal(await idAt(lane), null);
-    await devnet.archived((await wallet.refund(second, { number: 0, isTurnedDown: true })).id);
-    await eventually("it names the one that stays", async () => (await idAt(lane)) === sale.id);
+    const request = await lane.request(TEA);
+    const [backup, first, second] = [[...lines], await pay(lane, request.uri), await pay(lane, request.uri)];
+    const outcome = await lane.outcome("tea", patiently());
+    deepEqual(outcome.state === "paid" && outcome.payments.map(({ id }) => id), [first.id, second.id]);
+    // Another till heard of them in the other order.
+    await devnet.archived((await wallet.refund(first, { number: 0, isTurnedDown: true })).id);
+    await eventually("the second stays", async () => saleOf(await lane.outcome("tea")) === second.id);
+    await rejects(lane.refund("tea"), { code: "no_wallet" });
+
+    const office = await open(t, { account: terminal.account, wallet, journal: inMemory([...lines]) });
+    const refund = () => office.refund("tea", { number: 1, amount: 30n });
+    await eventually("it is refunded", () => refund().catch(() => false));
+    await eventually("it is refunded once", () => refund().catch(() => false));
+    deepEqual(
+      wallet.payBacksOf(second.id).map(({ payment }) => payment.terms.amount),
+      [30n],
+    );
 
     const restored = await open(t, { ...terminal, archives: [NOWHERE], journal: inMemory(backup) });
-    await restored.accept(second.proof);
-    deepEqual(await restored.outcome("tea"), { state: "paid", id: null, returned: null });
+    await restored.accept(first.proof);
+    deepEqual(await restored.outcome("tea"), {
+      state: "paid",
+      payments: [{ id: first.id, returned: null }],
+      returned: null,
+    });
+  });
+
+  test("a till that is opened again does not say that a sale is unpaid before it has asked", async (t) => {
+    const [{ terminal }, lines] = [await shop(), [] as string[]];
+    const first = await open(t, { ...terminal, journal: inMemory(lines) });
+    const { expiresAt } = await first.request({ ...TEA, expiresInMs: 1 });
+    equal((await first.outcome("tea", patiently())).state, "expired");
+    await first.close();
+    const other = await open(t, terminal);
+    await devnet.archived((await pay(other, (await other.request(TEA)).uri)).id);
+    const outcomeAt = async (options: object) =>
+      (await open(t, { ...terminal, ...options, journal: inMemory([...lines]) })).outcome("tea");
+    deepEqual(await outcomeAt({ archives: [NOWHERE] }), { state: "expired", expiresAt, isSalePaid: null });
+    ok("isSalePaid" in (await outcomeAt({})));
   });
 
   /** A shop that has had a payment of this amount for its order, and has then lost its key and its secret. */
@@ -451,7 +476,7 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
       const { uri } = await till.request({ amount: 1n, reference: label });
       const [outcome, paid] = await Promise.all([till.outcome(label, patiently()), payer.payRequest(uri)]);
       sale = { label, paid };
-      ok(outcome.state === "paid" && outcome.id === paid.id);
+      ok(outcome.state === "paid" && saleOf(outcome) === paid.id);
       return searches === 0 && outcome.returned === 0n;
     });
     ok(sale.paid);

@@ -61,4 +61,4 @@ pub use tallyline_service::http::MAX_CURSOR_BYTES;
 pub use undecided::{KeyPrefix, MAX_NAMED_ACCOUNTS, NamedAccounts, Undecided};
 
 /// A stream of incoming payments is never silent for longer than this, so that a client can tell a dead connection.
-pub const KEEP_ALIVE: std::time::Duration = std::time::Duration::from_secs(15);
+pub const KEEP_ALIVE: std::time::Duration = std::time::Duration::from_secs(5);

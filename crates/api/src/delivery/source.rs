@@ -47,6 +47,8 @@ pub struct Pages {
     decoder: PageDecoder,
     /// How long the server may be silent.
     patience: Duration,
+    /// When it began to wait for the next bytes.
+    silent_since: Option<Instant>,
     /// Ends that silence. One timer serves every read, since putting it off takes no lock.
     alarm: Pin<Box<Sleep>>,
     /// The pages that were read ahead, as one, and the error that followed them.
@@ -156,6 +158,7 @@ impl Pages {
             response,
             decoder: PageDecoder::default(),
             patience: PATIENCE,
+            silent_since: None,
             alarm: Box::pin(sleep(PATIENCE)),
             ahead: None,
             failure: None,
@@ -199,14 +202,16 @@ impl Pages {
                 self.patience = KEEP_ALIVE + PATIENCE;
                 return Ok(page);
             }
-            let deadline =
-                Instant::now().checked_add(self.patience).inspect(|&it| self.alarm.as_mut().reset(it));
+            // A caller that is interrupted and comes again must not start the wait anew.
+            let deadline = self.silent_since.get_or_insert_with(Instant::now).checked_add(self.patience);
+            deadline.inspect(|&it| self.alarm.as_mut().reset(it));
             let chunk = tokio::select! {
                 biased;
                 chunk = self.response.chunk() => chunk?,
                 () = &mut self.alarm, if deadline.is_some() => None,
             };
             self.decoder.handle_bytes(chunk.ok_or(CallError::Silent)?);
+            self.silent_since = None;
         }
     }
 }
@@ -214,6 +219,15 @@ impl Pages {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_stream_fails_in_time_however_often_its_reader_is_interrupted() {
+        let body = reqwest::Body::wrap_stream(futures_util::stream::pending::<std::io::Result<Vec<u8>>>());
+        let mut pages = Pages::new(axum::http::Response::new(body).into());
+        assert!(tokio::time::timeout(PATIENCE * 2 / 3, pages.next()).await.is_err());
+        let again = tokio::time::timeout(PATIENCE * 2 / 3, pages.next()).await;
+        assert!(matches!(again, Ok(Err(CallError::Silent))));
+    }
 
     #[tokio::test]
     async fn pages_that_come_during_a_check_are_one_page_and_an_error_follows_them() {

@@ -22,7 +22,7 @@ use crate::store::Subscription;
 const READINESS_POLL: Duration = Duration::from_millis(250);
 
 /// Every confirmed payment that others have made to an account, as an endless run of pages: first those after the cursor, then
-/// each as it is confirmed. The first page comes at once, and another at least every 15 s.
+/// each as it is confirmed. The first page comes at once, and another at least every 5 s.
 #[utoipa::path(get, path = "/v1/accounts/{account}/receipts", operation_id = "follow_account",
     params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), StreamQuery),
     responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),

@@ -11,7 +11,7 @@ use super::paying::Paying;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tallyline refund --dir net --name bob --payment 5f1c…
-  tallyline refund --dir net --name bob --payment 5f1c… --amount 250 --number 1
+  tallyline refund --dir net --name bob --sale order-17 --amount 250 --number 1
 
 A refund is a payment to the original's payer, whose reference names the original. Together, a payment's refunds never exceed it.
 With --number, running the same command again shows the same refund and never makes a second.
@@ -20,8 +20,11 @@ pub struct Args {
     #[command(flatten)]
     paying: Paying,
     /// The id of the payment that was received
-    #[arg(long, value_name = "ID")]
-    payment: PaymentId,
+    #[arg(long, value_name = "ID", required_unless_present = "sale")]
+    payment: Option<PaymentId>,
+    /// Or the label of a sale that this wallet's till has opened
+    #[arg(long, value_name = "LABEL", conflicts_with = "payment")]
+    sale: Option<String>,
     /// How much, in minor units [default: all that has not been paid back]
     #[arg(long, value_parser = crate::typed::amount)]
     amount: Option<u64>,
@@ -37,14 +40,17 @@ pub async fn run(args: Args) -> Result<()> {
     let (requests, shared) =
         (Requests::new(args.paying.location.till(), network.clone(), wallet.account()), wallet.clone());
     requests.use_wallet(move || std::future::ready(Ok(shared.clone())));
-    let pending = start(
-        &wallet,
-        &requests,
-        args.payment,
-        Refund { amount: args.amount.map(Amount), number: args.number },
-    )
-    .await;
-    match pending {
+    let pending = async {
+        let id = match (args.payment, &args.sale) {
+            (Some(id), _) => id,
+            (None, label) => {
+                let label = label.as_deref().expect("one of the two is required");
+                requests.payment_to_refund(&wallet, label, args.number).await?
+            }
+        };
+        start(&wallet, &requests, id, Refund { amount: args.amount.map(Amount), number: args.number }).await
+    };
+    match pending.await {
         Ok((_, pending)) => args.paying.finish(&wallet, pending, None, began, None).await,
         Err(error) => Err(args.paying.report_failure(&wallet, error).await),
     }

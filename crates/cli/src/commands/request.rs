@@ -30,9 +30,10 @@ command again opens nothing new, and shows the `state`. Never use a label for a 
 
 The order is `paid` once the till has the receipt of a payment that fits, and `returned` says how much of that has gone back,
 or is null if too few archives answered. An order stays `paid` after a refund, even of all of it, and --wait still exits with 0.
-Its `id` is null while the till cannot tell which payment the shop keeps. If another till's code for the label outlives this one
-and is paid, this one stays unpaid, and `sale_paid` is true. The request has `expired` once most archives have signed that
-nothing can pay it. If that takes long, a warning says why, as does `holdup` in the JSON.
+`payments` lists those that the till knows of. If it is paid twice, the shop keeps one of them, so refund it with `refund --sale`.
+If another till's code for the label outlives this one and is paid, this one stays unpaid, and `sale_paid` is true.
+The request has `expired` once most archives have signed that nothing can pay it. If that takes long, a warning says why,
+as does `holdup` in the JSON.
 
 The till runs in `request --wait` or in `wallet watch`. While it runs with the account's key, it also pays back, once,
 each payment that names a request but comes late, twice or in the wrong amount.")]
@@ -106,14 +107,14 @@ pub async fn run(args: Args) -> Result<()> {
         picture.lines().for_each(|line| println!("\x1b[30;107m{line}\x1b[0m"));
     }
     let screen = Screen { network: &network, request, label, json: args.json };
-    screen.show(standing);
+    screen.show(&standing);
     if state == RequestState::Open && !standing.is_sale_paid() && args.wait {
         standing = tokio::select! {
             standing = requests.await_standing(request.reference, Duration::MAX) => standing?,
             Err(error) = run_till(&args.location, &network, &mut till) => return Err(error),
         };
         state = standing.state;
-        screen.show(standing);
+        screen.show(&standing);
     } else if state == RequestState::Open && !standing.is_sale_paid() {
         eprintln!("To hear of its payment at once, keep `tallyline wallet watch` running, or add --wait.");
         warn_if_cut_off(&network).await;
@@ -172,28 +173,24 @@ async fn warn_if_cut_off(network: &Arc<Network>) {
 }
 
 impl Screen<'_> {
-    fn show(&self, standing: Standing) {
-        let (Standing { state, returned, holdup, .. }, id) = (standing, standing.payment());
+    fn show(&self, standing: &Standing) {
+        let &Standing { state, returned, holdup, ref payments, .. } = standing;
         let Self { network, request, label, .. } = *self;
         let (uri, amount, reference) =
             (request.to_uri(network), network.currency().format(request.amount), request.reference);
         let left_s = request.expires_at.since(SystemClock.now()).as_secs_f64();
         let remark = match (returned, holdup) {
-            _ if standing.is_sale_paid() && id.is_none() => {
-                " It is not known yet which payment the shop keeps, or whether any of it has gone back."
-                    .to_owned()
-            }
             (_, Some(holdup)) if !standing.is_sale_paid() => format!("\nThis till may be behind: {holdup}."),
             (Some(Amount(0)), _) => String::new(),
             (Some(returned), _) => format!(" {} has gone back.", network.currency().format(returned)),
             (None, _) => " Too few archives answered to tell whether any of it has gone back.".to_owned(),
         };
-        let payment = id.map(|id| format!("\n  id  {id}")).unwrap_or_default();
+        let payment = String::from_iter(payments.iter().map(|it| format!("\n  id  {}", it.id)));
         let text = match state {
-            RequestState::Paid(_) => {
+            RequestState::Paid => {
                 format!("{reference:?} is paid: {amount}, and that is final.{remark}{payment}")
             }
-            RequestState::GivenUp => format!("{reference:?} was given up."),
+            RequestState::GivenUp => format!("{reference:?} was given up.{remark}"),
             _ if standing.is_sale_paid() => {
                 format!("Another code has paid {label:?}: {amount}, and that is final.{remark}{payment}")
             }
@@ -201,7 +198,7 @@ impl Screen<'_> {
                 format!("{reference:?} is past its expiry, and waits for the archives to show how it ended.")
             }
             RequestState::Open => format!("{uri}\n{amount} for {reference:?}, within {left_s:.0} s.{remark}"),
-            RequestState::Expired => format!("{reference:?} has expired unpaid."),
+            RequestState::Expired => format!("{reference:?} has expired unpaid.{remark}"),
             RequestState::Unknown => format!(
                 "{reference:?} is past its expiry. The archives have lost that time, so only a payer's receipt can show that it was paid."
             ),
@@ -209,7 +206,7 @@ impl Screen<'_> {
         let json = json!({
             "uri": uri, "payee": request.payee, "amount": request.amount, "currency": network.currency().code,
             "label": label, "reference": String::from_utf8_lossy(reference.as_bytes()), "expires_at": request.expires_at,
-            "state": state.name(), "sale_paid": standing.is_sale_paid(), "id": id, "returned": returned,
+            "state": state.name(), "sale_paid": standing.is_sale_paid(), "payments": payments, "returned": returned,
             "holdup": holdup.map(|it| it.to_string()),
         });
         println!("{}", if self.json { json.to_string() } else { text });

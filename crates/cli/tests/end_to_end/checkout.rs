@@ -43,10 +43,10 @@ impl Rig {
     /// Waits until a request is no longer open, with no till running.
     fn outcome_of(&self, label: &str) -> Value {
         let ask = || self.request(&format!("--reference {label}")).json();
-        eventually("the request is not open", || Some(ask()).filter(|it| it["state"] != "open"))
+        eventually("the request is not open", || Some(with_id(ask())).filter(|it| it["state"] != "open"))
     }
 
-    /// The same, and then until a paid request names its payment.
+    /// The same, and then until just one of its payments is left, whose id this adds.
     fn answer(&self, label: &str) -> Value {
         match self.outcome_of(label) {
             it if it["state"] == "paid" && it["id"].is_null() => {
@@ -161,10 +161,20 @@ impl Rig {
     }
 }
 
-/// Asks about a paid request until it names its payment, which takes fresh lists from a majority of the archives. It must stay paid.
+/// Adds the `id` of a request's only payment, or of the only one that has not gone back.
+fn with_id(mut answer: Value) -> Value {
+    let mut payments = answer["payments"].as_array().unwrap().clone();
+    if payments.len() > 1 {
+        payments.retain(|it| it["returned"] != answer["amount"]);
+    }
+    answer["id"] = if let [only] = &payments[..] { only["id"].clone() } else { Value::Null };
+    answer
+}
+
+/// Asks about a paid request until just one payment is left. It must stay paid.
 fn named(ask: impl Fn() -> Value) -> Value {
-    eventually("the request names its payment", || {
-        let answer = ask();
+    eventually("one payment is left", || {
+        let answer = with_id(ask());
         assert_eq!(answer["state"], "paid");
         Some(answer).filter(|it| !it["id"].is_null())
     })
@@ -780,7 +790,7 @@ fn of_two_right_payments_one_is_kept_though_a_snapshot_hears_them_in_the_other_o
     rig.wallet("bob", "accept second --timeout-s 0");
     rig.restart(Role::Archive, 0..3);
     rig.wallet("bob", "watch --count 2");
-    eventually("it names the one that stays", || (rig.outcome_of("tea")["id"] == first).then_some(()));
+    eventually("the first is the one that stays", || (rig.outcome_of("tea")["id"] == first).then_some(()));
     rig.wallet("bob", "restore");
     rig.assert_paid_back(&[(text(&second["id"]), 100)]);
 }

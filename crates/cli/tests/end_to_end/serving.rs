@@ -94,7 +94,7 @@ fn every_route_needs_the_token_and_the_token_stays_on_the_machine() {
             refused += 1;
         }
     }
-    assert_eq!(refused, 10);
+    assert_eq!(refused, 11);
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn a_sale_that_was_given_up_is_paid_back_and_events_go_on_after_a_kill() {
     let shop = Shop::start(&rig, "bob");
     let [kept, left] = ["kept", "left"].map(|label| shop.sell(&rig, label));
     let paid = rig.run(&kept).json();
-    assert_eq!(shop.get(&rig, "/v1/sales/kept?wait_s=100")["payment"], paid["id"]);
+    assert_eq!(shop.get(&rig, "/v1/sales/kept?wait_s=100")["payments"][0]["id"], paid["id"]);
     // Another till may have a code for the label, which this one can neither know of nor stop.
     let by_label =
         |label| shop.ask(&rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null).1["code"].take();
@@ -254,8 +254,29 @@ fn a_terminal_gives_no_report_that_may_lack_what_came_while_it_was_off() {
         Some(shop.ask(&rig, Method::GET, &path, Value::Null)).filter(|it| it.0 == 200)
     });
     assert_eq!(report.1["received"], "9");
+    assert!(["paid_back", "paid", "outgoing"].iter().all(|it| report.1[it].is_null()), "{report:?}");
+    assert_eq!(report.1["is_final"], false);
+    assert_eq!(shop.get(&rig, &format!("{path}&format=csv"))["code"], "no_wallet");
     rig.kill(tallyline_devnet::Role::Archive, 0..2);
     assert_eq!(shop.ask(&rig, Method::GET, &path, Value::Null).0, 503);
+}
+
+#[test]
+fn a_report_has_no_withdrawal_and_says_whether_it_is_final() {
+    let rig = Rig::whole();
+    let bob = rig.devnet.customers().unwrap()[1].account;
+    rig.order(Method::PUT, bob, "/withdrawals/sweep", json!({"amount": "10"})).unwrap();
+    let shop = Shop::start(&rig, "bob");
+    let report = |query: &str| {
+        let path = format!("/v1/report{query}");
+        eventually("it reports", || {
+            Some(shop.ask(&rig, Method::GET, &path, Value::Null)).filter(|it| it.0 == 200)
+        })
+        .1
+    };
+    let [today, long_ago] = ["", "?day=2001-01-01"].map(report);
+    assert_eq!((&today["paid"], &today["is_final"]), (&json!("0"), &json!(false)));
+    assert_eq!((&long_ago["horizon"], &long_ago["is_final"]), (&Value::Null, &json!(true)));
 }
 
 #[test]

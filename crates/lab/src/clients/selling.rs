@@ -77,11 +77,11 @@ impl Street {
         counter.say(sale.row, (reference, expires_at));
         let told = OptionFuture::from(sale.is_requested.then_some(self.outcome(shop, &label))).await;
         let paid = counter.hear(sale.row).await;
-        let agrees = |state| match state {
-            RequestState::Paid(named) => paid.is_some() && named.is_none_or(|named| Some(named) == paid),
+        let agrees = |standing: &Standing| match standing.state {
+            RequestState::Paid => paid.is_some() && standing.payments.iter().map(|it| it.id).eq(paid),
             state => paid.is_none() && state == RequestState::Expired,
         };
-        if let Some((Standing { state, .. }, _)) = told.filter(|(it, _)| !agrees(it.state)) {
+        if let Some((Standing { state, .. }, _)) = told.as_ref().filter(|(it, _)| !agrees(it)) {
             return self
                 .ledger
                 .lock()
@@ -100,9 +100,7 @@ impl Street {
                 format!("{id} is {:?} to its till, and {returned:?} has gone back", taking.disposition);
             return self.ledger.lock().handle_wrong(what);
         }
-        let is_sure = returned.is_some()
-            && taking.disposition == right
-            && told.is_none_or(|(it, _)| it.payment().is_some());
+        let is_sure = returned.is_some() && taking.disposition == right;
         self.ledger.lock().handle_told(taking.paid.confirmation, due, told_at, (sale.is_requested, is_sure));
         if sale.row % SPEND_ONE_IN == 1 {
             Box::pin(self.spend(shop, received, due)).await;

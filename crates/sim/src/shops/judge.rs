@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tallyline_protocol::{Amount, PayBack, PaymentId, PaymentRequest, Timestamp};
-use tallyline_wallet::sale::Ruling;
+use tallyline_wallet::sale::{Ruling, Verdict};
 use tallyline_wallet::{Disposition, RequestState};
 
 use super::PRICE;
@@ -49,7 +49,7 @@ impl Judge {
     ) {
         let ending = match state {
             RequestState::Open | RequestState::Unknown => return,
-            RequestState::Paid(_) => "paid",
+            RequestState::Paid => "paid",
             RequestState::Expired => "expired",
             RequestState::GivenUp => "given up",
         };
@@ -65,15 +65,26 @@ impl Judge {
         self.count(ending);
     }
 
-    /// The till has told where the sale stands, by the archives' answers to a question at this time.
-    pub fn told_sale(&mut self, sale: RequestState, asked_at: Timestamp, ledger: &Ledger) {
-        let RequestState::Paid(named) = sale else { return };
+    /// The till has told how the sale stands, by the archives' answers to a question at this time.
+    pub fn told_sale(
+        &mut self,
+        verdict: &Verdict,
+        to_refund: Option<PaymentId>,
+        asked_at: Timestamp,
+        ledger: &Ledger,
+    ) {
+        self.require(
+            to_refund.is_some() == (verdict.sale == RequestState::Paid),
+            "just a paid sale can be refunded",
+        );
+        let Some(id) = to_refund else { return };
         self.is_delivered = true;
-        let Some(id) = named else { return self.count("sales that name no payment") };
-        let was_turned_down = ledger
-            .pay_backs(id)
-            .any(|(number, it)| number == PayBack::AUTOMATIC && it.confirmed_at < asked_at);
-        self.require(!was_turned_down, "rule 5: a sale names a payment that has gone back");
+        let Some(returned) = verdict.returned else { return self.count("sales whose refunds are not known") };
+        let before = || ledger.pay_backs(id).filter(|(_, it)| it.confirmed_at < asked_at);
+        let was_turned_down = before().any(|(number, _)| number == PayBack::AUTOMATIC);
+        self.require(!was_turned_down, "rule 4: a sale goes by a payment that was turned down");
+        let sum = before().map(|(_, it)| it.terms.amount.0).sum();
+        self.require(returned.0 >= sum, "rule 4: a sale overlooks a refund");
     }
 
     /// The till has said, with no question to an archive, that nothing had gone back when its caller asked.

@@ -8,7 +8,7 @@ use tallyline_wallet::sale::{Debt, Sight};
 use tallyline_wallet::{Findings, Learned, Opener, Order, RequestState, VoteTimes, is_news};
 
 use super::ledger::Entry;
-use super::{SECRET, Town};
+use super::{PRICE, SECRET, Town};
 use crate::dice::Dice;
 
 #[derive(Clone, Default)]
@@ -119,11 +119,9 @@ impl Till {
     fn answer_unasked(&mut self, Entry { id, confirmed_at, .. }: Entry, town: &mut Town) {
         let (Some((request, asked_at)), now) = (self.awaited, town.ledger.now) else { return };
         let news = is_news(confirmed_at, asked_at, now).then_some(id);
-        if let Some(state @ RequestState::Paid(_)) =
-            self.disk.order.unasked(&request, self.opener.0, now, news)
+        if let Some(state @ RequestState::Paid) = self.disk.order.unasked(&request, self.opener.0, now, news)
         {
             town.judge.told_state(self.memory, &request, state, &town.ledger);
-            town.judge.told_sale(state, asked_at, &town.ledger);
             town.judge.told_unasked(id, asked_at, &town.ledger);
         }
     }
@@ -139,9 +137,9 @@ impl Till {
     fn hear(&mut self, town: &mut Town, may_give_up: bool) {
         let Some(Answer { request, asked_at, findings }) = self.answer.take() else { return };
         findings.teach(&mut self.disk.order, &request, self.opener.0, fit);
-        let learned = findings.conclude(&self.disk.order, &request, asked_at);
+        let learned = findings.conclude(&self.disk.order, &request);
         town.judge.told_state(self.memory, &request, learned.verdict.state, &town.ledger);
-        town.judge.told_sale(learned.verdict.sale, asked_at, &town.ledger);
+        town.judge.told_sale(&learned.verdict, self.disk.order.to_refund(PRICE), asked_at, &town.ledger);
         self.report(town, learned.sight, asked_at);
         if may_give_up {
             self.give_up(request, &learned, town);

@@ -45,6 +45,10 @@ pub enum Holdup {
     GivingUp,
     #[error("it is from before the upgrade, and the wallet has yet to put its expiry in the log")]
     Wallet,
+    #[error(
+        "the bank has replaced the account's key, so this till hears of no payment; set it up again from the new key"
+    )]
+    Key,
 }
 
 pub(super) struct Archives {
@@ -56,9 +60,9 @@ pub(super) struct Archives {
 /// The confirmed payments that the archives have shown so far. They count even if the question is cut short.
 type Shown = Mutex<BTreeMap<PaymentId, Paid>>;
 
-/// For a list that has no pay-backs, and so need not be fresh.
-fn at_any_age(coverage: Coverage) -> Coverage {
-    Coverage { is_fresh: true, ..coverage }
+/// For a list that need not be fresh.
+fn at_any_age((found, coverage): (Vec<PaymentId>, Coverage)) -> (Vec<PaymentId>, Coverage) {
+    (found, Coverage { is_fresh: true, ..coverage })
 }
 
 /// What a till wants to know of one request.
@@ -100,7 +104,7 @@ impl Archives {
             (Shown::default(), AtomicBool::new(false), Mutex::new(Vec::new()));
         let visits = self.visits(&shown, patience);
         let reasons = Mutex::new(vec![Holdup::Archives; visits.len()]);
-        // No archive signs for a request of format 1. Its word will do, since whatever is confirmed after all is unrequested.
+        // No archive signs for a request of format 1. Its word will do, since whatever is confirmed after all is doubtful.
         let is_old = order.old_expiry().is_some();
         let is_ordinary = question.is_plain && !is_old;
         let brought = if is_ordinary {
@@ -275,9 +279,11 @@ impl Visit<'_> {
     /// Searches for the order's right payments, and their pay-backs.
     async fn find_order(
         &self,
-        Question { request, order, secrets, .. }: &Question<'_>,
+        Question { request, order, secrets, is_over, beyond, .. }: &Question<'_>,
     ) -> Result<Coverage, CallError> {
         let PaymentRequest { payee, amount, reference, .. } = request;
+        // With a payment, the search for its pay-backs is fresh. An expiry and a notice each bring a time that the list must pass.
+        let must_be_fresh = order.payments().next().is_none() && !is_over && *beyond == Timestamp::ZERO;
         let (found, coverage) = match RequestReference::parse(reference) {
             Some(RequestReference { stem, .. }) => {
                 let is_right = |it: &Terms| {
@@ -288,11 +294,14 @@ impl Visit<'_> {
                         && RequestReference::parse(&it.reference).is_some_and(|it| it.stem == stem)
                 };
                 let search = format!("label={}&payee={payee}&amount={amount}", hex::encode(stem));
-                self.find(&search, order, is_right).await?
+                match must_be_fresh {
+                    true => self.find_fresh(&search, order, is_right, || ()).await?,
+                    false => self.find(&search, order, is_right).await.map(at_any_age)?,
+                }
             }
-            None => self.find_named(request, order).await?,
+            None => self.find_named(request, order).await.map(at_any_age)?,
         };
-        Ok(at_any_age(coverage).and(self.find_returns_of_all(found, order).await?))
+        Ok(coverage.and(self.find_returns_of_all(found, order).await?))
     }
 
     /// What shows whether the order was paid under a request of format 1, by a till that lacks it or after its expiry.
@@ -301,11 +310,12 @@ impl Visit<'_> {
         Question { request, order, .. }: &Question<'_>,
     ) -> Result<Coverage, CallError> {
         let Some(reference) = order.sought() else { return Ok(Coverage::ALL) };
-        let (found, coverage) = self.find_named(&PaymentRequest { reference, ..**request }, order).await?;
+        let (found, coverage) =
+            self.find_named(&PaymentRequest { reference, ..**request }, order).await.map(at_any_age)?;
         if !found.is_empty() {
             self.find_mark(RequestReference::old_expiry_mark(&reference), order).await?;
         }
-        Ok(at_any_age(coverage).and(self.find_returns_of_all(found, order).await?))
+        Ok(coverage.and(self.find_returns_of_all(found, order).await?))
     }
 
     async fn find_marks(
@@ -355,17 +365,27 @@ impl Visit<'_> {
             it.payer == self.archives.account
                 && PayBack::from_reference(&it.reference).is_some_and(|it| it.original == original)
         };
-        let [plain, fresh] = ["", "&fresh=true"].map(|more| format!("pays_back={original}{more}"));
-        // An archive holds back a list that it cannot make fresh. What it has counts meanwhile.
+        Ok(self.find_fresh(&format!("pays_back={original}"), order, is_ours, on_listed).await?.1)
+    }
+
+    /// [`Self::find`] for a fresh list. An archive holds back one that it cannot make fresh, and what it has counts meanwhile.
+    async fn find_fresh(
+        &self,
+        search: &str,
+        order: &Order,
+        is_wanted: impl Fn(&Terms) -> bool + Copy,
+        on_listed: impl FnOnce(),
+    ) -> Result<(Vec<PaymentId>, Coverage), CallError> {
+        let fresh = format!("{search}&fresh=true");
         let meanwhile = async {
             sleep(PROMISED / 4).await;
-            if self.find(&plain, order, is_ours).await.is_ok() {
+            if self.find(search, order, is_wanted).await.is_ok() {
                 on_listed();
             }
             std::future::pending().await
         };
         tokio::select! {
-            found = self.find(&fresh, order, is_ours) => Ok(found?.1),
+            found = self.find(&fresh, order, is_wanted) => found,
             never = Box::pin(meanwhile) => never,
         }
     }

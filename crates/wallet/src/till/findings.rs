@@ -104,11 +104,10 @@ impl Findings {
         self.reach.filter(|it| it.is_whole).map(|it| it.payments)
     }
 
-    /// How well they show the pay-backs to a till that asked at this time.
-    pub fn sight(&self, asked_at: Timestamp) -> Sight {
-        match self.listed_to().filter(|_| self.reach.is_some_and(|it| it.is_fresh)) {
-            Some(time) if asked_at.since(time) < FRESH => Sight::Whole,
-            Some(_) => Sight::Current,
+    /// How well they show the pay-backs. How far the lists reach plays no part, since that goes by the validators' clocks.
+    pub fn sight(&self) -> Sight {
+        match self.reach {
+            Some(Reach { is_whole: true, is_fresh: true, .. }) => Sight::Whole,
             _ if self.is_heard => Sight::Partial,
             _ => Sight::Disk,
         }
@@ -146,13 +145,13 @@ impl Findings {
     }
 
     /// What the order comes to, once it has been [taught](Self::teach).
-    pub fn conclude(&self, order: &Order, request: &PaymentRequest, asked_at: Timestamp) -> Learned {
+    pub fn conclude(&self, order: &Order, request: &PaymentRequest) -> Learned {
         let lifetime = match self.reach.filter(|it| it.payments > request.expires_at) {
             Some(Reach { is_whole: true, .. }) => Lifetime::Listed,
             Some(_) => Lifetime::Lost,
             None => Lifetime::Unseen,
         };
-        let sight = self.sight(asked_at);
+        let sight = self.sight();
         // Past its expiry, a request is left to expire, since another till may have called it so.
         let listed_to = self.listed_to().filter(|_| lifetime == Lifetime::Unseen);
         Learned { verdict: order.verdict(request, lifetime, sight), sight, listed_to }

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use tallyline_protocol::Confirmation;
@@ -13,7 +14,7 @@ pub(super) enum Attention {
     /// No till runs in this process. Another may change the orders at any time.
     #[default]
     Absent,
-    /// The till is catching up, or is cut off.
+    /// The till is catching up, is cut off, or waits for its disk.
     Behind,
     /// The orders have every payment that a majority of the archives listed, and all that the streams have brought since.
     Abreast,
@@ -22,6 +23,8 @@ pub(super) enum Attention {
 #[derive(Default)]
 pub(super) struct Hearing {
     pub attention: watch::Sender<Attention>,
+    /// The takings below this number may have been made long before the till heard of them, whatever its clock says.
+    pub first_live: AtomicU64,
     /// By the keys of the orders that callers wait for. Each tells of the order's latest taking.
     awaited: Mutex<HashMap<String, watch::Sender<Option<Confirmation>>>>,
 }

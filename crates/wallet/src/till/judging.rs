@@ -52,7 +52,7 @@ impl Case {
 pub(super) struct Company {
     /// When their reader began. It may know of a refund of anything earlier.
     pub began_at: Timestamp,
-    /// Whether they were saved before their reader began, or have waited for it. A slow clock could take those for new.
+    /// Whether they were saved before their reader began, have waited for it, or came while the till was behind. A slow clock could take those for new.
     pub has_waited: bool,
     /// Bounds the questions to the archives.
     pub questions: Arc<Semaphore>,
@@ -71,7 +71,7 @@ impl Requests {
 
     /// Whether the till takes a payment for its sale's, by what is on its disk. It may have gone back all the same.
     pub async fn would_keep(&self, paid: &Paid) -> Result<bool, Error> {
-        Ok(self.case_of(paid, None).await?.ruling(Sight::Current).disposition == Ok(Disposition::Paid))
+        Ok(self.case_of(paid, None).await?.ruling(Sight::Partial).disposition == Ok(Disposition::Paid))
     }
 
     /// Tells the till of a payment's pay-back with this number, if the wallet has its receipt. The archives may not have yet.
@@ -138,7 +138,7 @@ impl Requests {
             || (company.is_some() && Box::pin(self.survey(&mut case, began_at)).await?);
         let sight = match (has_none, is_since_start) {
             (true, _) => Sight::Whole,
-            (_, true) => Sight::Current,
+            (_, true) => Sight::Partial,
             _ => Sight::Disk,
         };
         let mut ruling = case.ruling(sight);
@@ -153,7 +153,10 @@ impl Requests {
         }
         // A till with the secret of another of the account's keys may know the request, and pay this back.
         let may_be_requested = case.key.is_some() && RequestReference::parse(&case.terms.reference).is_some();
-        let may_be_the_sale = case.order.sought() == Some(case.terms.reference);
+        // A request of format 1 has no expiry in its reference, so another till may take a late payment for the sale.
+        let reference = case.terms.reference;
+        let may_be_the_sale =
+            case.order.sought() == Some(reference) || case.order.amount_of(&reference).is_some();
         if ruling.disposition == Ok(Disposition::Unrequested)
             && (may_be_requested || may_be_the_sale || !Box::pin(self.stays(paid)).await)
         {
@@ -181,7 +184,7 @@ impl Requests {
 
     /// Asks the archives for the payment's pay-backs, or for all of its order if those are not enough to judge it by.
     pub(super) async fn inquire(&self, case: &mut Case, patience: Duration) -> Result<Sight, Error> {
-        let (Terms { payee, amount, reference, .. }, asked_at) = (case.terms, SystemClock.now());
+        let Terms { payee, amount, reference, .. } = case.terms;
         let Ruling { disposition, debt, .. } = case.ruling(Sight::Whole);
         let needs_all = disposition.is_err() || matches!(debt, Debt::Displaces(_) | Debt::Unknown);
         if let Some(key) = case.key.as_ref().filter(|_| needs_all) {
@@ -195,7 +198,7 @@ impl Requests {
         let findings = self.archives.returns(case.id, &case.terms, patience).await;
         let returns = findings.shown.iter().filter_map(|(id, terms, _)| Returned::of(*id, terms)).collect();
         self.add_returns(case, returns).await?;
-        Ok(findings.sight(asked_at))
+        Ok(findings.sight())
     }
 
     async fn add_returns(&self, case: &mut Case, mut returns: Vec<Returned>) -> Result<(), Error> {

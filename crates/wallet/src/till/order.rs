@@ -45,6 +45,15 @@ impl Returned {
     }
 }
 
+/// A right payment for a sale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct SalePayment {
+    /// Its id.
+    pub id: PaymentId,
+    /// How much of it has gone back, or `None` if too few archives answered to tell.
+    pub returned: Option<Amount>,
+}
+
 /// A request that this till has opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Opened {
@@ -366,11 +375,6 @@ impl Order {
         self.rule_out(run, |_| true);
     }
 
-    /// When its only right payment had all its votes, unless it has more.
-    pub(super) fn paid_once_at(&self) -> Option<Timestamp> {
-        (self.payments.len() == 1).then_some(self.annex.paid_at)
-    }
-
     /// A majority of the archives has shown these receipts, whose pay-backs have been handled. A payment among them with its
     /// reference of format 1 is the sale, unless that request has been marked as expired, or a till has turned the payment down.
     pub(super) fn handle_history(&mut self, shown: &[(PaymentId, Terms)]) {
@@ -422,9 +426,7 @@ impl Order {
         let state = self.verdict(request, Lifetime::Unseen, Sight::Whole).state;
         let is_ordinary = match (state, &self.payments[..]) {
             (RequestState::Open, []) => now < request.expires_at,
-            (RequestState::Paid(_), [(id, terms)]) => {
-                news == Some(*id) && terms.reference == request.reference
-            }
+            (RequestState::Paid, [(id, terms)]) => news == Some(*id) && terms.reference == request.reference,
             _ => false,
         };
         (is_ordinary && self.is_plain(run)).then_some(state)
@@ -433,6 +435,17 @@ impl Order {
     /// The judgement of a request's sale.
     pub fn verdict(&self, request: &PaymentRequest, lifetime: Lifetime, sight: Sight) -> Verdict {
         self.sale_of(request, lifetime, sight).judge()
+    }
+
+    /// The right payments of this amount, and what is known to have gone back of each.
+    pub fn payments_of(&self, amount: Amount, sight: Sight) -> Vec<SalePayment> {
+        let ids = self.payments().filter(|&id| self.terms(id).is_none_or(|it| it.amount == amount));
+        ids.map(|id| SalePayment { id, returned: sight.vouches_for(self.returned(id), amount) }).collect()
+    }
+
+    /// The payment of which a refund of the sale is made. A wallet then keeps that one, since it has the greater refund.
+    pub fn to_refund(&self, amount: Amount) -> Option<PaymentId> {
+        self.sale(amount, None, Sight::Disk).sold_by()
     }
 
     /// What a payment is, which has been [handled](Self::handle_payment).

@@ -17,6 +17,8 @@ use crate::Error;
 const ACCOUNT_OPEN: &str = "account-open";
 /// It is there once the bank has named another signer than the account's first key.
 const LATER_KEY: &str = "later-key";
+/// It is there once the bank has said that the account is closed.
+const CLOSED: &str = "account-closed";
 const PAID_BACK_UNTIL: &str = "paid-back-until";
 
 pub(super) struct OrderFiles {
@@ -72,6 +74,16 @@ impl OrderFiles {
     /// Saves that.
     pub fn set_later_key(&self) -> Result<(), Error> {
         self.set_note(LATER_KEY, b"true")
+    }
+
+    /// Whether the bank has said that the account is closed.
+    pub fn is_closed(&self) -> bool {
+        self.note(CLOSED).is_some()
+    }
+
+    /// Saves that.
+    pub fn set_closed(&self) -> Result<(), Error> {
+        if self.is_closed() { Ok(()) } else { self.set_note(CLOSED, b"true") }
     }
 
     /// What nonces have been made from, the oldest first. There is none until the bank has said that the account is open.

@@ -7,8 +7,8 @@ use std::sync::{Arc, Weak};
 
 use tallyline_protocol::{Fit, PROMISED, PaymentId, Terms};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::spawn_blocking;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::hearing::Attention;
 use super::order_files::is_damage;
@@ -136,11 +136,15 @@ impl Recorder {
             if must_look || !payments.is_empty() || (!has_told_all(told) && self.requests.files.has_secrets())
             {
                 let (recorder, cursors) = (self.clone(), cursors.clone());
+                let hearing = &self.requests.hearing;
+                if !payments.is_empty() && !hearing.is(Attention::Abreast) {
+                    hearing.first_live.store(*self.counted.borrow() + payments.len() as u64, Relaxed);
+                }
                 let is_small = !must_look && has_told_all(told) && payments.len() <= FEW;
                 let save = move || recorder.save(payments, &cursors, must_look, told);
                 told = match is_small && self.requests.files.orders.is_in_memory() {
                     true => save()?,
-                    false => spawn_blocking(save).await.map_err(|_| Error::TillStopped)??,
+                    false => self.await_disk(spawn_blocking(save)).await?,
                 };
             }
             let hearing = &self.requests.hearing;
@@ -157,6 +161,19 @@ impl Recorder {
                 () = async {}, if told.is_some() && !has_told_all(told) => false,
             };
         }
+    }
+
+    /// The orders lack what is being saved, so a till whose disk hangs does not vouch for them.
+    async fn await_disk<T>(&self, mut saving: JoinHandle<Result<T, Error>>) -> Result<T, Error> {
+        let saved = match timeout(2 * PROMISED, &mut saving).await {
+            Ok(saved) => saved,
+            Err(_) => {
+                tracing::warn!("the till's disk is slow, and payments wait to be saved");
+                self.requests.hearing.set(Attention::Behind);
+                saving.await
+            }
+        };
+        saved.map_err(|_| Error::TillStopped)?
     }
 
     /// Saves these payments, and those in the inbox if it `must_look`. Returns how far the orders have then been told. It blocks.

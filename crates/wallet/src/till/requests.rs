@@ -67,12 +67,13 @@ impl Requests {
             Passes::of_account_later(network.clone(), account, file, move || own.clone().applicant())
                 .shunning_removed(amendments.clone());
         let inquirer = Arc::new(Inquirer::knowing(amendments).showing(passes));
+        let files = Arc::new(OrderFiles::new(home));
         Self {
             account,
-            files: Arc::new(OrderFiles::new(home)),
             wallet,
             archives: Arc::new(Archives::new(inquirer.clone(), account)),
-            checkup: Arc::new(Checkup::new(inquirer.clone(), account)),
+            checkup: Arc::new(Checkup::new(inquirer.clone(), account, files.is_closed())),
+            files,
             inquirer,
             surveyor: Arc::default(),
             started_at: SystemClock.now(),
@@ -135,6 +136,11 @@ impl Requests {
             return Err(Error::LifetimeTooShort(left.as_secs() + 1));
         }
         self.open_as(amount, label, expires_at, lifetime, true).await
+    }
+
+    /// Whether the bank has refused this till a pass, since the account has another key now. It then hears of no payment.
+    pub fn is_shut_out(&self) -> bool {
+        self.inquirer.passes.is_shut_out()
     }
 
     /// The request with this very reference, or else the latest one with this label.
@@ -217,7 +223,11 @@ impl Requests {
             .map_err(|_| RequestError::Malformed("expires_at"))?;
         let new = PaymentRequest::new(&secret, self.account, amount, &label, expires_at, lifetime_s)?;
         if order.latest().is_none() && self.checkup.is_closed().await {
+            let _or_the_bank_is_asked_again = self.on_disk(OrderFiles::set_closed).await;
             return Err(Declined::Closed.into());
+        }
+        if order.latest().is_none() && self.is_shut_out() {
+            return Err(Declined::OtherKey.into());
         }
         if order.latest().is_none() || (is_exact && order.twin_of(&new.reference).is_none()) {
             self.refuse_if_doubtful(&order.strays).await?;

@@ -6,11 +6,10 @@
 //! 2. A payment that a till says goes back does go back, once.
 //! 3. A request's ending never changes.
 //! 4. "Nothing returned" is said only when it is known.
-//! 5. A sale names no payment that may have gone back unseen, or that shares it with another which the shop may keep instead.
 //!
-//! So each answer rests on a fact that every till can find, and is "not known yet" without it. Only one thing depends on the order
-//! of arrival: which of two right payments a till calls the sale while the shop has as much of each. Neither is a duplicate until one
-//! has been turned down, and the wallet returns one only while it has the other. See journal/wallets/one-judgement-of-a-sale.md.
+//! So each answer rests on a fact that every till can find, and is "not known yet" without it. Which of two right payments the shop
+//! keeps is no such fact, so no answer names it. Each till aims to keep the first that it heard of, and the wallet returns one only
+//! while it has the other. See journal/wallets/one-judgement-of-a-sale.md.
 
 use std::cmp::Reverse;
 
@@ -23,9 +22,8 @@ use tallyline_protocol::{Amount, Fit, PaymentId, Timestamp};
 pub enum RequestState {
     /// The request can still be paid, or the archives have yet to show how it ended.
     Open,
-    /// The money came. That stays true if it is refunded. It names the payment that the shop keeps, unless the till has two and
-    /// neither has gone back yet, or the payment is older than the till's start and too few archives say what became of it.
-    Paid(Option<PaymentId>),
+    /// The money came, and the shop keeps one payment for the sale. That stays true if it is refunded.
+    Paid,
     /// A majority of the archives have signed that no payment for this request can be confirmed.
     Expired,
     /// The merchant gave the request up before it was paid. Any payment for it goes back.
@@ -40,7 +38,7 @@ impl RequestState {
     pub fn name(self) -> &'static str {
         match self {
             Self::Open => "open",
-            Self::Paid(_) => "paid",
+            Self::Paid => "paid",
             Self::Expired => "expired",
             Self::GivenUp => "given_up",
             Self::Unknown => "unknown",
@@ -59,7 +57,7 @@ pub enum Disposition {
     /// lacks, and may have gone back; or its order has an earlier payment, and neither has gone back yet; or too few archives answer, for which
     /// [`Takings`](super::Takings) waits instead.
     Doubtful,
-    /// It pays the order that it names. Deliver once for each label.
+    /// The sale that it names is paid. Deliver once for each label: if there is a second payment, the shop may keep either.
     Paid,
     /// Its dates do not fit its request: its payer let it live past the expiry.
     Late,
@@ -107,10 +105,8 @@ pub enum Sight {
     /// By its disk alone, which may be an old copy.
     #[default]
     Disk,
-    /// An archive has listed them, and it may be behind.
+    /// An archive has listed them, or the till has been running since before the payment. It may lack the latest.
     Partial,
-    /// The till has been running since before the payment, or a majority has given fresh lists. It has forgotten nothing.
-    Current,
     /// A majority of the archives, up to date and with no hole there, has listed them. Or the payment has only just been made.
     Whole,
 }
@@ -227,20 +223,12 @@ pub struct Verdict {
     pub state: RequestState,
     /// Of the sale, which any of its requests can pay. It is only ever open or paid.
     pub sale: RequestState,
+    /// How much of the sale's price has been refunded, unless more may have been. A duplicate that goes back does not count.
+    pub returned: Option<Amount>,
     /// Whether a payment keeps the request from expiring, though perhaps not one that is known to pay it.
     pub is_claimed: bool,
     /// One for each payment.
     pub rulings: Vec<Ruling>,
-}
-
-impl Verdict {
-    /// Takes the sale's payment from a judgement of the same facts with better sight.
-    pub(super) fn name(&mut self, sale: RequestState) {
-        if self.state == self.sale {
-            self.state = sale;
-        }
-        self.sale = sale;
-    }
 }
 
 impl Received {
@@ -264,10 +252,13 @@ impl Sale {
     /// Judges it.
     pub fn judge(&self) -> Verdict {
         let kept = self.kept();
-        let sale = self.sale(kept);
+        let sold_by = self.sold_by();
+        let sale = sold_by.map_or(RequestState::Open, |_| RequestState::Paid);
+        let returned = |id| self.payments.iter().find(|it| it.id == id).map_or(Amount(0), |it| it.returned);
         Verdict {
             state: self.asked.map_or(RequestState::Open, |asked| self.state(&asked, kept, sale)),
             sale,
+            returned: sold_by.map_or(Some(Amount(0)), |id| self.sight.vouches_for(returned(id), self.amount)),
             is_claimed: self.asked.is_some_and(|asked| self.payments.iter().any(|it| it.claims(&asked))),
             rulings: self.payments.iter().map(|payment| self.ruling(payment, kept)).collect(),
         }
@@ -296,19 +287,11 @@ impl Sale {
         displaced.map(|it| Debt::Displaces(it.id)).or(rivals().next().map(|_| Debt::Unknown))
     }
 
-    fn sale(&self, kept: Result<Option<PaymentId>, Awaits>) -> RequestState {
+    /// The payment that stands for the sale at this till, if the sale is paid. Another till may have another.
+    pub(super) fn sold_by(&self) -> Option<PaymentId> {
         // A refunded payment stays the sale's until another is known to take its place.
-        let refunded = self.candidates().find(|it| it.refunded() >= self.amount).map(|it| it.id);
-        kept.unwrap_or(refunded)
-            .map_or(RequestState::Open, |id| RequestState::Paid(self.stays(id).then_some(id)))
-    }
-
-    /// Whether no till can have turned the kept payment down, or can yet for the sake of another that this one knows.
-    fn stays(&self, kept: PaymentId) -> bool {
-        let returned = self.candidates().find(|it| it.id == kept).map_or(Amount(0), |it| it.returned);
-        let has_a_rival =
-            self.candidates().any(|it| it.id != kept && (returned..self.amount).contains(&it.returned));
-        self.fixed.is_some() || returned >= self.amount || (self.sight >= Sight::Current && !has_a_rival)
+        let refunded = || self.candidates().find(|it| it.refunded() >= self.amount).map(|it| it.id);
+        self.kept().unwrap_or_else(|_| refunded())
     }
 
     fn state(

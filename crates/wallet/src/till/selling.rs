@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use super::findings::is_news;
 use super::hearing::Attention;
 use super::requests::key;
+use super::sale::Sight;
 use super::{Holdup, Order, RequestState, Requests, Standing};
 use crate::Error;
 
@@ -135,7 +136,8 @@ impl Requests {
         let (is_abreast, (request, order)) =
             (self.hearing.is(Attention::Abreast), self.read(reference).await?);
         let Some(state) = order.unasked(&request, self.run, SystemClock.now(), news) else { return Ok(None) };
-        let standing = Standing { state, sale: state, returned: Some(Amount(0)), holdup: None };
+        let payments = order.payments_of(request.amount, Sight::Whole);
+        let standing = Standing { state, sale: state, payments, returned: Some(Amount(0)), holdup: None };
         Ok((is_abreast && self.has_no_former_sale(&order).await?).then_some((request.expires_at, standing)))
     }
 

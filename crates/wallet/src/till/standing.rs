@@ -6,7 +6,7 @@ use futures_util::future::BoxFuture;
 use tallyline_link::Backoff;
 use tallyline_protocol::wire::LONGEST_RETRY_AFTER;
 use tallyline_protocol::{
-    Amount, Fit, MAX_LIFETIME, PROMISED, PaymentId, PaymentRequest, Reference, RequestReference, Timestamp,
+    Amount, Fit, MAX_LIFETIME, PROMISED, PaymentRequest, Reference, RequestReference, Timestamp,
 };
 use tallyline_service::{Clock, SystemClock};
 use tokio::time::{Instant, sleep, timeout};
@@ -15,30 +15,27 @@ use super::archives::{Holdup, Question};
 use super::hearing::Attention;
 use super::requests::key;
 use super::sale::{Lifetime, Sight, Verdict};
-use super::{Findings, Learned, Order, RequestState, Requests, secrets};
+use super::{Findings, Learned, Order, RequestState, Requests, SalePayment, secrets};
 use crate::inquiry::PATIENCE;
 use crate::lines::{SELDOM, pause_after};
 use crate::{Error, POLL};
 
 /// How a request stands, by the archives' answers of this moment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Standing {
     /// Where it stands.
     pub state: RequestState,
     /// Where its sale stands, which is open or paid. A request that outlives this one may pay the sale, and leave this to expire.
     pub sale: RequestState,
-    /// How much of the sale's payment has gone back, or `None` if too few archives answered to tell.
+    /// The sale's right payments that the till knows of. It cannot know which one the shop keeps, since another till may have heard of more.
+    pub payments: Vec<SalePayment>,
+    /// How much of the sale's price has been refunded, or `None` if too few archives answered to tell.
     pub returned: Option<Amount>,
-    /// Why an open request may have ended without the till knowing.
+    /// Why an open request may have ended, or an unpaid sale have been paid, without the till knowing.
     pub holdup: Option<Holdup>,
 }
 
 impl Standing {
-    /// The payment that the shop keeps for the sale, [if that is known](RequestState::Paid).
-    pub fn payment(&self) -> Option<PaymentId> {
-        if let RequestState::Paid(id) = self.sale { id } else { None }
-    }
-
     /// Whether this request or another has paid the sale.
     pub fn is_sale_paid(&self) -> bool {
         self.sale != RequestState::Open
@@ -56,15 +53,9 @@ pub(super) enum Ending {
 }
 
 impl Requests {
-    /// The judgement of a request by what is saved.
-    fn known(&self, order: &Order, request: &PaymentRequest) -> Verdict {
-        let is_new = order.paid_once_at().is_some_and(|time| self.was_running_at(time));
-        order.verdict(request, Lifetime::Unseen, if is_new { Sight::Current } else { Sight::Disk })
-    }
-
     /// Where a request stands by what the till has heard so far. It asks nobody.
     pub async fn known_state(&self, reference: Reference) -> Result<RequestState, Error> {
-        self.read(reference).await.map(|(request, order)| self.known(&order, &request).state)
+        self.read(reference).await.map(|(request, order)| known(&order, &request).state)
     }
 
     /// Where a request stands now. This asks the archives, so it needs no till to be running.
@@ -76,9 +67,9 @@ impl Requests {
     pub async fn standing(&self, reference: Reference) -> Result<Standing, Error> {
         let ((request, order), began) = (self.read(reference).await?, Instant::now());
         let standing = self.ask(reference, Ending::AtOnce, PATIENCE).await?;
-        // A payment that the archives have only just shown may need longer to be named.
-        let is_news = self.known(&order, &request).sale == RequestState::Open;
-        if is_news && standing.sale == RequestState::Paid(None) && began.elapsed() < PATIENCE {
+        // A payment that the archives have only just shown may need longer for its pay-backs.
+        let is_news = known(&order, &request).sale == RequestState::Open;
+        if is_news && standing.returned.is_none() && began.elapsed() < PATIENCE {
             return self.ask(reference, Ending::AtOnce, PATIENCE).await;
         }
         Ok(standing)
@@ -87,16 +78,23 @@ impl Requests {
     /// The standing of a request that has just had this [outcome](Self::outcome).
     pub async fn standing_after(&self, reference: Reference, state: RequestState) -> Result<Standing, Error> {
         let (request, order) = self.read(reference).await?;
-        let sale = self.known(&order, &request).sale;
-        if sale == RequestState::Open && !matches!(state, RequestState::Paid(_)) {
-            return Ok(Standing { state, sale, returned: Some(Amount(0)), holdup: None });
+        let is_unpaid = known(&order, &request).sale == RequestState::Open && state != RequestState::Paid;
+        if is_unpaid && self.hearing.is(Attention::Abreast) {
+            let payments = order.payments_of(request.amount, Sight::Disk);
+            return Ok(Standing {
+                state,
+                sale: RequestState::Open,
+                payments,
+                returned: Some(Amount(0)),
+                holdup: None,
+            });
         }
         let now = self.standing(reference).await?;
         Ok(match (now.state, state) {
-            (RequestState::Open, RequestState::Paid(_)) => {
-                Standing { state, sale: state, returned: None, holdup: None }
+            (RequestState::Open, RequestState::Paid) => {
+                Standing { state, sale: state, returned: None, holdup: None, ..now }
             }
-            (RequestState::Open, _) => Standing { state, holdup: None, ..now },
+            (RequestState::Open, _) => Standing { state, ..now },
             _ => now,
         })
     }
@@ -114,8 +112,8 @@ impl Requests {
     async fn ask_and_listen(&self, reference: Reference) -> Result<RequestState, Error> {
         let request = self.read(reference).await?.0;
         let from_the_till = async {
-            let ends = |order: &Order| ends_the_wait(&self.known(order, &request), &request);
-            Ok(self.known(&self.await_order(&request, ends).await?, &request).state)
+            let ends = |order: &Order| ends_the_wait(&known(order, &request), &request);
+            Ok(known(&self.await_order(&request, ends).await?, &request).state)
         };
         let outcome = tokio::select! {
             biased;
@@ -123,10 +121,7 @@ impl Requests {
             outcome = self.ask_until_ended(&request) => outcome,
         };
         self.holdups.lock().remove(reference.as_bytes());
-        if !matches!(outcome, Ok(RequestState::Paid(None))) {
-            return outcome;
-        }
-        Ok(self.standing_after(reference, RequestState::Paid(None)).await?.state)
+        outcome
     }
 
     async fn ask_until_ended(&self, request: &PaymentRequest) -> Result<RequestState, Error> {
@@ -172,26 +167,34 @@ impl Requests {
 
     async fn ask(&self, reference: Reference, ending: Ending, patience: Duration) -> Result<Standing, Error> {
         let (request, order) = self.read(reference).await?;
-        let known = self.known(&order, &request);
+        let known = known(&order, &request);
         let is_due = known.state == RequestState::Open && is_due(&order, &request);
         // Otherwise wait only briefly: there is nearly always no news, and a customer is waiting.
-        let patience = if is_due || known.sale == RequestState::Paid(None) { patience } else { PROMISED };
+        let is_old = known.sale == RequestState::Paid && !self.was_running_at(order.paid_at());
+        let patience = if is_due || is_old { patience } else { PROMISED };
         let (order, learned, holdup) =
             self.consult(&key(&reference)?, request, ending, Timestamp::ZERO, patience).await?;
-        let (Verdict { state, sale, .. }, is_whole) =
+        let (Verdict { state, sale, returned, .. }, is_whole) =
             (learned.verdict.clone(), learned.sight == Sight::Whole);
-        let holdup = holdup
-            .or((!is_whole).then_some(Holdup::Archives))
-            .or(learned.verdict.is_claimed.then_some(Holdup::GivingUp))
-            .filter(|_| state == RequestState::Open);
-        self.report(reference, holdup.filter(|_| is_due));
-        let returned = match sale {
-            RequestState::Paid(id) => {
-                id.and_then(|id| learned.sight.vouches_for(order.returned(id), request.amount))
+        let holdup = match (state, sale) {
+            (RequestState::Open, _) => holdup
+                .or((!is_whole).then_some(Holdup::Archives))
+                .or(learned.verdict.is_claimed.then_some(Holdup::GivingUp)),
+            // The request has ended, and another may have paid its sale.
+            (_, RequestState::Open) if !is_whole && !self.hearing.is(Attention::Abreast) => {
+                Some(Holdup::Archives)
             }
-            _ => Some(Amount(0)),
+            _ => None,
         };
-        Ok(Standing { state, sale, returned, holdup })
+        let holdup = holdup.map(|it| if self.is_shut_out() { Holdup::Key } else { it });
+        self.report(reference, holdup.filter(|_| is_due));
+        Ok(Standing {
+            state,
+            sale,
+            payments: order.payments_of(request.amount, learned.sight),
+            returned,
+            holdup,
+        })
     }
 
     /// [`Self::consult`], for a request of this till's.
@@ -257,11 +260,7 @@ impl Requests {
             if std::mem::replace(&mut order, taught) != order {
                 self.hearing.ring(key, None);
             }
-            let mut learned = findings.conclude(&order, &request, asked_at);
-            // The archives' word is not needed for a payment that came while the till was running.
-            if learned.verdict.sale == RequestState::Paid(None) {
-                learned.verdict.name(self.known(&order, &request).sale);
-            }
+            let learned = findings.conclude(&order, &request);
             // A payment that is new changes the question.
             let has_news = learned.verdict.rulings.len() > before.rulings.len();
             if !has_news || (!is_over && order.in_doubt(run).is_empty()) {
@@ -312,6 +311,11 @@ impl Requests {
     }
 }
 
+/// The judgement of a request by what is saved.
+fn known(order: &Order, request: &PaymentRequest) -> Verdict {
+    order.verdict(request, Lifetime::Unseen, Sight::Disk)
+}
+
 fn ends_the_wait(&Verdict { state, sale, is_claimed, .. }: &Verdict, request: &PaymentRequest) -> bool {
     state != RequestState::Open
         || (sale != RequestState::Open && !is_claimed && SystemClock.now() < request.expires_at)
@@ -319,6 +323,5 @@ fn ends_the_wait(&Verdict { state, sale, is_claimed, .. }: &Verdict, request: &P
 
 /// Whether an open request waits only for the archives.
 fn is_due(order: &Order, request: &PaymentRequest) -> bool {
-    SystemClock.now() >= request.expires_at
-        || order.verdict(request, Lifetime::Unseen, Sight::Disk).is_claimed
+    SystemClock.now() >= request.expires_at || known(order, request).is_claimed
 }

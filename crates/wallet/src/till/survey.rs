@@ -17,7 +17,7 @@ use tallyline_service::client::CallError;
 use tallyline_service::{Clock, SystemClock};
 use tokio::time::{Instant, sleep};
 
-use super::findings::{FRESH, Findings, Reach};
+use super::findings::{Findings, Reach};
 use crate::Inquirer;
 use crate::archive::{Archive, PAGE, lie};
 
@@ -84,7 +84,7 @@ impl Survey {
     async fn take(inquirer: &Inquirer, account: Account, since: Timestamp) -> Self {
         let (asked_at, listed, named) = (SystemClock.now(), inquirer.each_archive(), Mutex::default());
         let answers = Vec::from_iter(listed.iter().map(|archive| read(archive, account, since, &named)));
-        let need = Need::since(since).until(asked_at - FRESH).fresh();
+        let need = Need::since(since).fresh();
         let reach = archives::ask_word(need, answers, sleep(PROMISED)).await.absent().map(Reach::of_one_list);
         Self { asked_at, ended_at: Instant::now(), since, reach, named: named.into_inner() }
     }

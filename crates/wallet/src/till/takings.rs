@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -133,7 +134,7 @@ impl Takings {
         let (end, (sender, judged)) = (numbers.end, mpsc::unbounded_channel());
         let company = Company {
             began_at: self.began_at,
-            has_waited: numbers.start < self.first_new,
+            has_waited: numbers.start < self.first_new.max(self.requests.hearing.first_live.load(Relaxed)),
             questions: self.questions.clone(),
         };
         let task = judge(self.store.clone(), self.requests.clone(), numbers, company, sender);

@@ -261,7 +261,8 @@ async fn the_first_orders_of_format_2_keep_their_endings() {
         let request =
             PaymentRequest::named(Sample::new(1, 1).account(0), Amount(100), order.latest().unwrap());
         match order.verdict(&request.unwrap(), Lifetime::Unseen, Sight::Whole).state {
-            crate::RequestState::Paid(Some(id)) => {
+            crate::RequestState::Paid => {
+                let id = order.to_refund(Amount(100)).unwrap();
                 assert_eq!(saved["payment"], id.to_string());
                 assert_eq!(saved["returned"], order.returned(id).0);
             }
@@ -288,7 +289,7 @@ async fn a_request_that_was_saved_as_paid_by_a_later_code_stays_paid() {
     let database = rusqlite::Connection::open(scratch.path().join("orders/orders.sqlite")).unwrap();
     database.execute("INSERT INTO orders VALUES ('tea', ?1)", [without_annex]).unwrap();
     for _ in 0..2 {
-        assert_eq!(table.read("tea").await.unwrap().state(&own), crate::RequestState::Paid(None));
+        assert_eq!(table.read("tea").await.unwrap().state(&own), crate::RequestState::Paid);
         changed(scratch.path(), &["tea"]).await;
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use reqwest::Client;
 use tallyline_api::delivery::{GRACE, MAX_WANTED, PATIENCE, Page, Pages, Source, StreamQuery};
-use tallyline_protocol::{Parcel, PaymentId, random};
+use tallyline_protocol::{Parcel, ParcelError, PaymentId, random};
 use tallyline_service::client::CallError;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -37,6 +37,8 @@ pub(super) struct Stream<'a> {
     pub has_more: bool,
     /// How many payments it has been the first to bring.
     brought: usize,
+    /// Whether its last proofs failed only for a key that an amendment may bring. That is no lie.
+    lacks_a_key: bool,
 }
 
 /// Why a stream was closed, if it did not fail.
@@ -83,6 +85,7 @@ impl<'a> Stream<'a> {
             has_answered: false,
             has_more: false,
             brought: 0,
+            lacks_a_key: false,
         }
     }
 
@@ -92,7 +95,12 @@ impl<'a> Stream<'a> {
             Ok(_) if self.has_answered => self.set_state(State::Closed),
             Ok(_) => {}
             Err(error) => {
-                if matches!(error, CallError::Malformed(_)) {
+                if self.lacks_a_key {
+                    tracing::warn!(
+                        server = self.source.url,
+                        "a receipt names a key that the till has yet to learn"
+                    );
+                } else if matches!(error, CallError::Malformed(_)) {
                     tracing::warn!(server = self.source.url, %error, "a source of receipts lies");
                 } else {
                     tracing::debug!(server = self.source.url, %error, "cannot follow a source of receipts");
@@ -261,7 +269,9 @@ impl<'a> Stream<'a> {
             parcel.retain(|id, _| !heard.contains(&id));
             opened.push(parcel);
         }
-        for mut parcel in checker.verify_all(opened).await? {
+        let verified = checker.verify_all(opened).await;
+        self.lacks_a_key = ParcelError::lacks_a_key(&verified);
+        for mut parcel in verified? {
             // An id is noted and its payment queued in one step, so no other stream's cursor can get ahead of the payment.
             let Ok(place) = self.shared.heard.reserve().await else { return Err(CallError::Silent) };
             let (mut heard, now) = (self.shared.ids.lock(), Instant::now());

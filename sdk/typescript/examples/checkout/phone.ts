@@ -1,7 +1,7 @@
 // The customer's side: read a request, show it, and pay it. The request is the part of the page's URL after the `#`.
 
 import { type Hex, parseRequest, type Wallet } from "@tallyline/sdk";
-import { network, openWallet, waitOf } from "./device.js";
+import { network, openWallet, plainly, untilKnown, waitOf } from "./device.js";
 import { element, explaining, onClick, show, showError } from "./view.js";
 
 const scanned = (): string => decodeURIComponent(location.hash.slice(1));
@@ -18,14 +18,15 @@ async function run(wallet: Wallet): Promise<void> {
     localStorage[consent(uri)] = true;
     say("paying", "wait", "Paying…");
     try {
-      const paid = await explaining(wallet.payRequest(uri), () =>
-        say("paying", "wait", `${waitOf(wallet)} It may still go through, so do not pay another way.`),
+      const paid = await explaining(
+        untilKnown(() => wallet.payRequest(uri)),
+        () => say("paying", "wait", `${waitOf(wallet)} It may still go through, so do not pay another way.`),
       );
       say("paid", "good", "Paid. The receipt is verified.");
       if (scanned() === uri) shown = paid.id;
     } catch (error) {
       localStorage.removeItem(consent(uri));
-      say("open", "bad", (error as Error).message);
+      say("open", "bad", plainly(error));
     }
   }
 
@@ -48,7 +49,7 @@ async function run(wallet: Wallet): Promise<void> {
       (balance) => network.format(balance),
       ({ members }) =>
         members?.atLeast === undefined
-          ? "Waiting for the bank"
+          ? "The balance is not known yet"
           : `at least ${network.format(members.atLeast)}`,
     );
     const id = shown;

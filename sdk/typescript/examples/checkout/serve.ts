@@ -43,7 +43,7 @@ const server = createServer(async ({ method, url = "" }, response) => {
       await bank.deposit(account, "welcome", 10_000n);
       return response.end();
     }
-    const [type = "text/plain", body] = files[url] ?? [];
+    const [type = "text/plain", body] = files[url.replace(/\?.*/, "")] ?? [];
     response.writeHead(body ? 200 : 404, { "content-type": `${type}; charset=utf-8` }).end(body);
   } catch (error) {
     response.writeHead(502).end(String(error));

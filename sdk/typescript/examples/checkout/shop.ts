@@ -1,4 +1,4 @@
-// The merchant's side: one order on the screen, and below it those that were put aside before they had ended.
+// The merchant's side: one order on the screen, and below it those that were put aside.
 
 import { BrowserJournal, qrCode, Till, type Wallet } from "@tallyline/sdk";
 import { network, openWallet } from "./device.js";
@@ -16,17 +16,16 @@ async function run(wallet: Wallet): Promise<void> {
   });
 
   const key = `${wallet.account}/orders`;
-  const saved: { shown?: string; orders: Saved[] } = JSON.parse(localStorage[key] ?? '{"orders": []}');
-  const orders = new Set(saved.orders.map((it) => new Order(it, till, wallet, render)));
+  const saved: { shown?: string; count?: number; orders: Saved[] } = JSON.parse(
+    localStorage[key] ?? '{"orders": []}',
+  );
+  const orders = new Set(saved.orders.map((it) => new Order(it, false, till, wallet, render)));
   let shown = [...orders].find((it) => it.saved.reference === saved.shown);
+  let count = saved.count ?? 0;
   const rows = new Map<Order, HTMLElement>();
 
-  /** An order leaves the screen for good only once the cashier has seen how it ended. Until then it is put aside. */
+  /** The order that was on the screen is put aside, where it can still be refunded. */
   function turnTo(next?: Order) {
-    if (shown?.hasEnded) {
-      shown.dismiss();
-      orders.delete(shown);
-    }
     shown = next;
     render();
   }
@@ -34,9 +33,11 @@ async function run(wallet: Wallet): Promise<void> {
   function render() {
     localStorage[key] = JSON.stringify({
       shown: shown?.saved.reference,
+      count,
       orders: [...orders].map((it) => it.saved),
     });
     show(...(shown?.line ?? ["ended", "wait", ""]));
+    element("name").textContent = shown?.saved.name ?? "";
     const uri = shown?.request?.uri;
     if (uri && element("code").dataset.uri !== uri) {
       Object.assign(element("code"), { innerHTML: qrCode(uri) }).dataset.uri = uri;
@@ -65,8 +66,11 @@ async function run(wallet: Wallet): Promise<void> {
   onClick("new-order", async () => {
     // The second click of a double click finds the new order on the screen.
     if (shown && !shown.hasEnded) return;
-    const name = `Order of ${new Date().toLocaleTimeString()}`;
-    const order = new Order({ reference: crypto.randomUUID(), name }, till, wallet, render);
+    // An order leaves for good only here, once the cashier has seen how it ended.
+    shown?.dismiss();
+    if (shown) orders.delete(shown);
+    const name = `Order ${++count}, of ${new Date().toLocaleTimeString()}`;
+    const order = new Order({ reference: crypto.randomUUID(), name }, true, till, wallet, render);
     orders.add(order);
     turnTo(order);
   });

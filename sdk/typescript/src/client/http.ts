@@ -10,8 +10,8 @@ import { credentials, Scope, until } from "./time.js";
 /** Longer than a gateway works on a payment. */
 export const ANSWER_WITHIN_MS = 10_000;
 const STREAM_OPENS_WITHIN_MS = 3000;
-/** An idle stream sends an empty page every 15 s. */
-const STREAM_SILENCE_MS = 20_000;
+/** An idle stream sends an empty page every 5 s. */
+const STREAM_SILENCE_MS = 8000;
 const MAX_ANSWER_LENGTH = 4 << 20;
 const MAX_CURSOR_BYTES = 256;
 const BINARY = "application/octet-stream";

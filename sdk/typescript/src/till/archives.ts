@@ -29,8 +29,6 @@ export interface Reach {
   /** They have listed the payments and pay-backs from before this time. */
   payments: number;
   marks: number;
-  /** Whether `payments` was within `FRESH_MS` of the question. */
-  isRecent: boolean;
   /** If false, most archives have lost history that matters, and these are the answers of all. */
   isWhole: boolean;
 }
@@ -82,7 +80,6 @@ export class Archives {
         marks && {
           payments: payments.completeUntil,
           marks: marks.completeUntil,
-          isRecent: payments.isFresh,
           isWhole: isWholeFor(payments, need),
         },
     };
@@ -109,7 +106,7 @@ export class Archives {
     return isMajority(readings.filter((it) => it && holds(it)).length, readings.length);
   }
 
-  /** These lists are not asked for fresh, so that they come at once. They are taken as fresh if they are recent, until `confirm`. */
+  /** These lists are not asked for fresh, so that they come at once. Whether they are recent decides only how long laggards are waited for. */
   async #visit(
     url: string,
     question: Question,

@@ -42,10 +42,12 @@ const HOLDUPS = {
     "too few validators have passed its expiry; they may be down, or this machine's clock may be fast",
   archives:
     "fewer than a majority of the archives have signed that it expired; see that they are up and have caught up",
+  key: "the bank has replaced the account's key, so this till hears of no payment; set it up again from the new key",
   wallet:
     "it is of format 1, and only a till with the wallet can put its expiry in the log; open this one with the wallet",
 };
 
+export const SHUT_OUT: Holdup = { for: "key", message: HOLDUPS.key };
 export const NEEDS_WALLET: Holdup = { for: "wallet", message: HOLDUPS.wallet };
 
 /** The holdup of a request that the till cannot judge until more archives have listed what it has asked for. */
@@ -229,7 +231,7 @@ export class Inquiry {
     return undefined;
   }
 
-  /** No archive signs for a request of format 1. Its word will do, since the till shows whatever is confirmed after all as unrequested. */
+  /** No archive signs for a request of format 1. Its word will do, since the till shows whatever is confirmed after all as doubtful. */
   async #askAboutOld(archive: string, signal: AbortSignal): Promise<string | undefined> {
     const query = orderQuery(this.request);
     const { completeUntil, wholeSince } = await search(

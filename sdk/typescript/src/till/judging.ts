@@ -6,6 +6,7 @@ import type { Nodes } from "../client/nodes.js";
 import { type Coverage, common } from "../client/poll.js";
 import { freshly, returnedBy, type Search, search } from "../client/search.js";
 import { backoffMs, pause } from "../client/time.js";
+import { TallylineError } from "../error.js";
 import type { Account } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
@@ -28,16 +29,16 @@ const PAY_BACK_WAIT_MS = 10_000;
 const SLOWEST_ARCHIVE_MS = 20_000;
 
 /**
- * How a request ended. `paid` says that the money came, and `returned` how much of it has gone back, as a taking's does. Its `id` is null while
- * the till has two payments and neither has gone back, or while too few archives answer about one from before the till started.
+ * How a request ended. `paid` says that the money came, and `returned` how much of the price has been refunded, or null if too few archives
+ * can say. `payments` are those that the till knows of. If there are several, the shop keeps one, and no till can say which beforehand.
  *
  * It is `unknown` if it can no longer be paid, and most archives have lost the history that would show whether it was. A payer's receipt then
  * still pays it. An unpaid request has `isSalePaid` once the till knows that another, which outlives it, has paid its order.
- * Only then can an outcome be `open`.
+ * Only then can an outcome be `open`. It is null if the till is behind, and too few archives answer to tell.
  */
 export type Outcome =
-  | { state: "paid"; id: Hex | null; returned: bigint | null }
-  | { state: "open" | "expired" | "given_up" | "unknown"; expiresAt: bigint; isSalePaid?: true };
+  | { state: "paid"; payments: { id: Hex; returned: bigint | null }[]; returned: bigint | null }
+  | { state: "open" | "expired" | "given_up" | "unknown"; expiresAt: bigint; isSalePaid?: true | null };
 
 interface Surroundings {
   network: Network;
@@ -45,6 +46,10 @@ interface Surroundings {
   nodes: Nodes;
   requests: Requests;
   returns: Returns;
+  /** Whether the till has every payment that a search of the archives would find. */
+  isAbreast: () => boolean;
+  /** Whether the till heard of a payment while it was behind. That may be long after it was made, whatever the clock says. */
+  wasMissed: (id: Hex) => boolean;
   /** A payment's receipt, if the till has taken it. */
   receiptOf: (id: Hex) => Promise<Paid | undefined>;
 }
@@ -180,13 +185,17 @@ export class Judge {
   async outcome(call: Call, signal: AbortSignal): Promise<Outcome | undefined> {
     const [{ requests, returns }, { request, patience }] = [this.till, call];
     const [{ reference, amount, expiresAt }, news] = [request, await this.#news(call)];
-    if (news) return { state: "paid", id: news, returned: 0n };
+    if (news) return { state: "paid", payments: [{ id: news, returned: 0n }], returned: 0n };
     const order = () => requests.orderOf(utf8ToBytes(reference));
     const isInDoubt = () => order().givingUpOf(reference) === "possible";
     const [known, isOver] = [order().verdict(request), BigInt(Date.now()) * 1000n >= expiresAt];
+    // Another request may have paid the order since this one ended.
+    const mayLackTheSale = known.state !== "open" && known.sale === "open" && !this.till.isAbreast();
     const needsNews =
-      known.state === "open" ? known.isClaimed || (isOver && isInDoubt()) : typeof known.state === "object";
-    const listed = known.state === "open" ? request : undefined;
+      known.state === "open"
+        ? known.isClaimed || (isOver && isInDoubt())
+        : known.state === "paid" || mayLackTheSale;
+    const listed = known.state === "open" || mayLackTheSale ? request : undefined;
     const { sight, listedTo } = needsNews
       ? await patience.spendOn((ms) =>
           this.#consult(
@@ -197,31 +206,36 @@ export class Judge {
         )
       : ({ sight: "disk", listedTo: 0 } as const);
     const lifetime = requests.isLost(request) ? "lost" : listed && listedTo > expiresAt ? "listed" : "unseen";
-    const { state, sale, isClaimed } = order().verdict(
-      request,
-      lifetime,
-      sight === "whole" || !(await this.#sawItPaid(order(), amount)) ? sight : "current",
-    );
+    const { state, sale, returned, isClaimed } = order().verdict(request, lifetime, sight);
     if (state === "open") {
       if (sale !== "open" && !isOver && !isClaimed) return { state, expiresAt, isSalePaid: true };
       if (isOver && !isClaimed && !isInDoubt()) requests.inquire(request);
       return undefined;
     }
     requests.endInquiry(request);
-    if (typeof state === "string") return { state, expiresAt, ...(sale !== "open" && { isSalePaid: true }) };
-    return {
-      state: "paid",
-      id: state.paid,
-      returned:
-        state.paid === null ? null : vouchedFor(sight, returnedBy(returns.payBacksOf(state.paid)), amount),
-    };
+    if (state !== "paid") {
+      if (sale !== "open") return { state, expiresAt, isSalePaid: true };
+      const isSure = sight === "whole" || this.till.isAbreast();
+      return isSure ? { state, expiresAt } : { state, expiresAt, isSalePaid: null };
+    }
+    const payments = order()
+      .paymentsOf(amount)
+      .map(({ id }) => ({ id, returned: vouchedFor(sight, returnedBy(returns.payBacksOf(id)), amount) }));
+    return { state, payments, returned };
   }
 
-  /** Whether a sale has just one payment, which came while the till was running. */
-  async #sawItPaid(order: OrderRecord, amount: bigint): Promise<boolean> {
-    const [only, other] = order.paymentsOf(amount);
-    const paid = only && !other ? await this.till.receiptOf(only.id) : undefined;
-    return paid !== undefined && this.#ownSight(paid) !== "disk";
+  /** The payment of which a sale's refund with this number is made. */
+  async toRefund(request: PaymentRequest, number: number | undefined, signal: AbortSignal): Promise<Hex> {
+    const { amount, reference } = request;
+    const order = () => this.till.requests.orderOf(utf8ToBytes(reference));
+    const topic = { order, payments: () => order().paymentsOf(amount), request, awaitsLaggards: true };
+    const { sight } = await this.#consult(topic, GLANCE_MS, signal);
+    const chosen = order().toRefund(amount, number);
+    // With two, another device may have made this refund of the other.
+    if (chosen && (sight === "whole" || topic.payments().length === 1)) return chosen.id;
+    if (sight === "whole" && order().inDoubt.length === 0)
+      throw new TallylineError("unpaid", `${reference} is not paid, so there is nothing to refund`);
+    throw new TallylineError("no_archive", `too few archives have shown the payments for ${reference}`, true);
   }
 
   /** How well the till knows a payment's pay-backs without asking. */
@@ -231,11 +245,11 @@ export class Judge {
       this.#runningByMs = Math.min(this.#runningByMs, atMs);
     const isSinceStart =
       !this.#archives.doubtsTheClock && this.#startedAtMs <= atMs && atMs < Date.now() + FRESH_MS;
-    const isFresh = isSinceStart && Date.now() - atMs < FRESH_MS;
+    const isFresh = isSinceStart && Date.now() - atMs < FRESH_MS && !this.till.wasMissed(id);
     if (isFresh || !canBePaidBack(terms)) return "whole";
     // Neither of these rests on this machine's clock.
     const wasRunning = this.#runningByMs <= atMs || this.#archives.sawTillBy(atMs);
-    return isSinceStart || wasRunning || this.till.returns.hasAllGoneBack({ id, terms }) ? "current" : "disk";
+    return isSinceStart || wasRunning || this.till.returns.hasAllGoneBack({ id, terms }) ? "partial" : "disk";
   }
 
   async #askAbout(received: Received, patienceMs: number, signal: AbortSignal): Promise<Sight> {
@@ -266,13 +280,12 @@ export class Judge {
       (searches: Search[]) =>
       (archive: string, signal: AbortSignal): Promise<Coverage> =>
         Promise.all(searches.map((it) => search(network, archive, it, signal))).then(common);
+    const ofLabel = request ? [{ ...requests.seeking(request), query: orderQuery(request) }] : [];
     const question = {
-      awaitsLaggards,
+      // Only the marks must be listed beyond some time. For the rest a fresh list will do.
+      awaitsLaggards: awaitsLaggards && doubts.length > 0,
       since: starts.reduce((a, b) => least(a, b), starts[0] ?? 0n),
-      findPayments: finding([
-        ...asked.map((it) => returns.searchFor(it)),
-        ...(request ? [{ ...requests.seeking(request), query: orderQuery(request) }] : []),
-      ]),
+      findPayments: finding([...asked.map((it) => returns.searchFor(it)), ...ofLabel]),
       findMarks: finding(
         doubts.flatMap(({ reference, notices }) => [
           markSearch(account, giveUpMark("notice", reference), ({ payment }) =>
@@ -292,13 +305,12 @@ export class Judge {
       const endedAt = claimant ? least(expiresAt, paid ? heldAt(network, paid) : 0n) : expiresAt;
       if (reach && isRuledOut(endedAt, notices, reach.marks)) requests.handleGivingUp(reference, "ruled_out");
     }
-    // An archive that has just been cut off still looks recent, so the pay-backs are asked for again, fresh.
+    // How far a list reaches goes by the validators' clocks, and shows nothing here. So it is asked for again, fresh.
     const isCurrent =
       reach?.isWhole &&
-      reach.isRecent &&
       (await this.#archives.confirm(
         question.since,
-        finding(asked.map((it) => freshly(returns.searchFor(it)))),
+        finding((asked.length > 0 ? asked.map((it) => returns.searchFor(it)) : ofLabel).map(freshly)),
         patienceMs,
         signal,
       ));

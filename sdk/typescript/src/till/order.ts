@@ -24,6 +24,7 @@ import {
   type Sale,
   type SalePayment,
   type Sight,
+  soldBy,
   type Verdict,
 } from "./sale.js";
 
@@ -128,6 +129,17 @@ export class OrderRecord {
     // Format 1 saved only the start of its sale's id, so nothing pays the request until that very payment is found.
     const lacksItsSale = sale.fixed && !sale.payments.some(({ id }) => id === sale.fixed);
     return judge(lacksItsSale ? { amount, asked, payments: [], sight } : { ...sale, asked });
+  }
+
+  /** The payment of which a refund of the sale is made. A wallet then keeps that one, since it has the greater refund. */
+  toRefund(amount: bigint, number: number | undefined): Received | undefined {
+    const payments = this.paymentsOf(amount);
+    // The later parts of a payment that was turned down have numbers too.
+    const hasIt = ({ id }: Received) =>
+      !this.#wasTurnedDown(id) &&
+      [...this.payBacksOf(id).values()].some((it) => payBackOf(it)?.number === number);
+    const sale = soldBy(this.#sale(amount, "disk"));
+    return payments.find(hasIt) ?? payments.find(({ id }) => id === sale);
   }
 
   /** What a payment is that names this order. */

@@ -333,7 +333,7 @@ export class Requests {
     this.#inBackground(proving);
   }
 
-  holdup(request: PaymentRequest, isCutOff: boolean): Holdup | undefined {
+  holdup(request: PaymentRequest, isBehind: boolean): Holdup | undefined {
     const order = this.orderOf(utf8ToBytes(request.reference));
     const { state, isClaimed } = order.verdict(request);
     if (state !== "open") return undefined;
@@ -342,7 +342,11 @@ export class Requests {
     const isOver = BigInt(Date.now()) * 1000n >= request.expiresAt;
     if (isOver && order.old && !isClaimed && !this.till.putInLog) return NEEDS_WALLET;
     const isInDoubt = isOver && order.givingUpOf(request.reference) === "possible";
-    return inquiry?.holdup ?? (isClaimed || isInDoubt || isCutOff ? UNLISTED : undefined);
+    return inquiry?.holdup ?? (isClaimed || isInDoubt || isBehind ? UNLISTED : undefined);
+  }
+
+  hasPayment({ reference, amount }: PaymentRequest): boolean {
+    return this.orderOf(utf8ToBytes(reference)).paymentsOf(amount).length > 0;
   }
 
   /** Whether most archives have lost the history that would show how a request ended. */

@@ -6,16 +6,16 @@
 // 2. A payment that a till says goes back does go back, once.
 // 3. A request's ending never changes.
 // 4. "Nothing returned" is said only when it is known.
-// 5. A sale names no payment that may have gone back unseen, or that shares it with another which the shop may keep instead.
 //
-// Only one thing depends on the order of arrival: which of two right payments a till calls the sale while the shop has as much of each.
-// Neither is a duplicate until one has been turned down. The cases are in vectors/sales.jsonl.
+// No answer names which of two right payments the shop keeps. Each till aims to keep the first that it heard of, and the wallet returns
+// one only while it has the other. The cases are in vectors/sales.jsonl.
 
 import type { Hex } from "../protocol/codec.js";
 import type { Fit } from "../protocol/request.js";
 
 /**
- * What a payment is to a till. The last four are paid back. One is `late` if its payer let it outlive its request.
+ * What a payment is to a till. It is `paid` if the sale that it names is, though the shop may keep a second payment in its place.
+ * The last four are paid back. One is `late` if its payer let it outlive its request.
  *
  * It is `doubtful` while it is not known whether the shop keeps it. Either it names no request, and the bank has not ruled out that it
  * came before the account was opened; or it names a request of a secret that this till lacks, and may have gone back; or its order has
@@ -24,18 +24,17 @@ import type { Fit } from "../protocol/request.js";
 export type Disposition =
   "unrequested" | "doubtful" | "paid" | "late" | "duplicate" | "wrong_amount" | "given_up";
 
-/** One that is `paid` names the payment that the shop keeps, if that is known. */
-export type RequestState = "open" | { paid: Hex | null } | "expired" | "given_up" | "unknown";
+export type RequestState = "open" | "paid" | "expired" | "given_up" | "unknown";
 
 /** Whether a request is given up. Only `possible` ever changes. */
 export type GivingUp = "possible" | "ruled_out" | "done";
 
 /**
- * How well a till knows a sale's pay-backs. Its `disk` may be an old copy. The sight is `partial` if an archive has listed them, and
- * `current` if the till has been running since before the payment. It is `whole` if a majority has listed them, up to date and with no
- * hole there, or if the payment has only just been made.
+ * How well a till knows a sale's pay-backs. Its `disk` may be an old copy. The sight is `partial` if an archive has listed them, or the
+ * till has been running since before the payment. It is `whole` if a majority has given fresh lists with no hole there, or if the
+ * payment has only just been made.
  */
-export type Sight = "disk" | "partial" | "current" | "whole";
+export type Sight = "disk" | "partial" | "whole";
 
 /**
  * What the archives have shown of a request's whole lifetime. A majority has `listed` every payment in it, or signed that the request is
@@ -98,7 +97,9 @@ export interface Ruling {
 export interface Verdict {
   state: RequestState;
   /** Of the sale, which any of its requests can pay. */
-  sale: "open" | { paid: Hex | null };
+  sale: "open" | "paid";
+  /** How much of the sale's price has been refunded, unless more may have been. A duplicate that goes back does not count. */
+  returned: bigint | null;
   /** Whether a payment keeps the request from expiring, though perhaps not one that is known to pay it. */
   isClaimed: boolean;
   /** One for each payment. */
@@ -107,10 +108,12 @@ export interface Verdict {
 
 export function judge(sale: Sale): Verdict {
   const [{ asked, payments, sight }, kept] = [sale, keptOf(sale)];
-  const sold = soldOf(sale, kept);
+  const id = soldBy(sale);
+  const sold = id ? "paid" : "open";
   return {
     state: asked ? stateOf(sale, asked, kept, sold) : "open",
     sale: sold,
+    returned: id ? vouchedFor(sight, payments.find((it) => it.id === id)?.returned ?? 0n, sale.amount) : 0n,
     isClaimed: asked !== undefined && payments.some((it) => claims(it, asked)),
     rulings: payments.map((it) => ({
       ...rulingOn(sale, it, kept),
@@ -163,18 +166,12 @@ function keptOf(sale: Sale): Kept {
   return first?.givingUp === "possible" ? { isKnown: false } : { isKnown: true, id: first?.id };
 }
 
-function soldOf(sale: Sale, kept: Kept): Verdict["sale"] {
-  const [{ amount, fixed, sight }, candidates] = [sale, candidatesOf(sale)];
-  if (fixed) return { paid: fixed };
+/** The payment that stands for the sale at this till, if the sale is paid. Another till may have another. */
+export function soldBy(sale: Sale): Hex | undefined {
+  const kept = keptOf(sale);
+  if (kept.isKnown) return kept.id;
   // A refunded payment stays the sale's until another is known to take its place.
-  const own = candidates.find((it) =>
-    kept.isKnown ? it.id === kept.id : it.givingUp === "ruled_out" && it.returned >= amount,
-  );
-  if (!own) return "open";
-  // Another till may have turned it down unseen, or may yet for the sake of a rival.
-  const hasRival = candidates.some((it) => it !== own && own.returned <= it.returned && it.returned < amount);
-  const stays = own.returned >= amount || ((sight === "current" || sight === "whole") && !hasRival);
-  return { paid: stays ? own.id : null };
+  return candidatesOf(sale).find((it) => it.givingUp === "ruled_out" && it.returned >= sale.amount)?.id;
 }
 
 function stateOf(

@@ -24,9 +24,10 @@ import { checkProof, type Paid, readAgain } from "../protocol/proof.js";
 import { Recent } from "../protocol/recent.js";
 import { referenceText } from "../protocol/reference.js";
 import { type PaymentRequest, parseReference, requestUri } from "../protocol/request.js";
+import type { Refund } from "../wallet/refunds.js";
 import { laterKeys, noteWriters, requestSecrets, type Wallet } from "../wallet/wallet.js";
 import { Checkup } from "./checkup.js";
-import type { Holdup } from "./findings.js";
+import { type Holdup, SHUT_OUT } from "./findings.js";
 import { type BankWord, fetchBankWord } from "./former.js";
 import { Judge, type Outcome } from "./judging.js";
 import { type Order, type RequestEntry, Requests } from "./requests.js";
@@ -83,7 +84,15 @@ type ReceiptEntry = SavedProof & {
   cursors: Record<string, string>;
 };
 
-type Entry = ReceiptEntry | PassEntry | AmendmentEntry | Progress | RequestEntry | BankWord | { secret: Hex };
+type Entry =
+  | ReceiptEntry
+  | PassEntry
+  | AmendmentEntry
+  | Progress
+  | RequestEntry
+  | BankWord
+  | { secret: Hex }
+  | { isClosed: true };
 
 /** A receipt. It stays in this line of the journal, and is read again when it is needed. */
 type Saved = { id: Hex; mark: string; line: number; payer?: string };
@@ -124,6 +133,8 @@ export class Till {
   readonly #verified = new Recent<Paid>(MAX_VERIFIED);
   /** How many takings are from earlier runs. Only those are verified again when they are read. */
   #inherited = Infinity;
+  /** The takings below this number may have come while the till was behind. */
+  #firstLive = 0;
   /** Set once the bank has said that the account is open. */
   #bankSaid: BankWord | undefined;
   #next = 0;
@@ -173,9 +184,15 @@ export class Till {
       take,
       onSetback,
     });
-    this.#checkup = new Checkup(network, account, signal, (count) => {
-      if (nodes.followsNetwork) this.#passes.compareNodeChanges(count);
-    });
+    this.#checkup = new Checkup(
+      network,
+      account,
+      signal,
+      (count) => {
+        if (nodes.followsNetwork) this.#passes.compareNodeChanges(count);
+      },
+      () => void (signal.aborted || this.#writer.write({ isClosed: true }).catch(() => {})),
+    );
     this.#returns = new Returns(wallet);
     this.#requests = new Requests({
       ...options,
@@ -199,6 +216,8 @@ export class Till {
       nodes,
       requests: this.#requests,
       returns: this.#returns,
+      isAbreast: () => this.#streams.roles.isAbreast,
+      wasMissed: (id) => Number(this.#writer.rows.get(`taken ${id}`)) < this.#firstLive,
       receiptOf: (id) => this.#receiptOf(id),
     });
     const queue = (name: string, work: (saved: Saved, signal: AbortSignal) => Promise<void>) =>
@@ -264,6 +283,7 @@ export class Till {
       await this.#refuseIfDoubtful(order);
     this.#ensureOpen();
     ensure(!isClosed, "account_closed", "the bank has closed this account, so it could pay nothing back");
+    ensure(latest || !this.#passes.isShutOut, "other_key", SHUT_OUT.message);
     const request = this.#requests.open(order);
     await this.#writer.saved();
     return { ...request, uri: requestUri(this.#options.network, request) };
@@ -297,11 +317,38 @@ export class Till {
   }
 
   /**
-   * Why a request that may have ended is still open. The till learns that from the archives, and asking here has it go to them
+   * Refunds all or part of a sale, as `wallet.refund` does a payment. If the sale was paid twice, this chooses the payment that the shop
+   * keeps. The till needs its `wallet`.
+   */
+  async refund(
+    reference: string,
+    { amount, number }: Pick<Refund, "amount" | "number"> = {},
+    waiting: Waiting = {},
+  ): Promise<Paid> {
+    const { wallet } = this.#options;
+    ensure(wallet, "no_wallet", "only a till that has the account's `wallet` can refund");
+    const scope = new Scope(this.#scope.signal);
+    const choosing = this.#judge.toRefund(this.#requests.get(reference), number, scope.signal);
+    const id = await until(choosing, waiting.signal).finally(scope.end);
+    this.#ensureOpen();
+    return wallet.refund((await this.#receiptOf(id)) ?? id, { amount, number }, waiting);
+  }
+
+  /**
+   * Why a request that may have ended is still open, as any may while the till is behind. The till learns that from the archives, and asking here has it go to them
    * soon, if its delivery nodes keep it waiting. Once `outcome` has found its time to be up, `onSetback` is told too.
    */
   holdup(reference: string): Holdup | undefined {
-    return this.#requests.holdup(this.#requests.get(reference), this.isCutOff);
+    const holdup = this.#requests.holdup(
+      this.#requests.get(reference),
+      !this.#streams.roles.isAbreast || this.#passes.isShutOut,
+    );
+    return holdup && this.#passes.isShutOut ? SHUT_OUT : holdup;
+  }
+
+  /** Whether the till holds a right payment for a request's order. Show its code no more, even if `outcome` has yet to answer. */
+  hasPayment(reference: string): boolean {
+    return this.#requests.hasPayment(this.#requests.get(reference));
   }
 
   /**
@@ -385,6 +432,7 @@ export class Till {
     const visit = (entry: Entry) => {
       if ("queue" in entry) this.#applyNote(entry);
       else if ("paidBackUntil" in entry) this.#bankSaid = entry;
+      else if ("isClosed" in entry) this.#checkup.wasClosed = true;
       else if ("pass" in entry) this.#passes.apply(entry);
       else if ("amendment" in entry) this.#amendments.apply(entry);
       else if ("proof" in entry) this.#apply(entry, decode(Payment, base64.decode(entry.payment)));
@@ -395,10 +443,12 @@ export class Till {
       notes: [...this.#notes.values(), ...this.#passes.entries, ...this.#amendments.entries],
       cursors: this.#cursors,
       secrets: [...this.#requests.secrets],
+      wasClosed: this.#checkup.wasClosed,
       ...this.#bankSaid,
     });
     const saved = await this.#writer.resume(snapshot, ROWS);
     if (saved) this.#cursors = saved.cursors;
+    if (saved?.wasClosed) this.#checkup.wasClosed = true;
     if (saved?.paidBackUntil !== undefined)
       this.#bankSaid = { paidBackUntil: saved.paidBackUntil, hasLaterKey: saved.hasLaterKey };
     for (const secret of saved?.secrets ?? []) this.#requests.secrets.add(secret);
@@ -464,6 +514,7 @@ export class Till {
       this.#verified.set(id, paid);
       this.#apply(entry, payment);
       const count = this.#takings.length;
+      if (!handed && !this.#streams.roles.isAbreast) this.#firstLive = count;
       await written;
       this.#durable = count;
       for (const queue of this.#queues) void queue.run();
@@ -554,8 +605,12 @@ export class Till {
   async #stays(paid: Paid): Promise<boolean> {
     // A till with the secret of another of the account's keys may know the request, and pay this back.
     if (this.#requests.secrets.size > 0 && parseReference(paid.payment.terms.reference)) return false;
-    const { sought } = this.#requests.orderPaidBy(paid.payment.terms);
-    if (sought && sought === referenceText(paid.payment.terms.reference)) return false;
+    // A request of format 1 has no expiry in its reference, so another till may take a late payment for the sale.
+    const [order, reference] = [
+      this.#requests.orderPaidBy(paid.payment.terms),
+      referenceText(paid.payment.terms.reference),
+    ];
+    if (reference && (order.sought === reference || order.amountOf(reference) !== undefined)) return false;
     try {
       if (paid.payment.terms.issuedAt > (await this.#askBank())) return true;
       const scope = new Scope(this.#scope.signal).endAfter(PATIENCE_MS);
@@ -637,11 +692,9 @@ export class Till {
 
 /** Lets `JSON.stringify` take an outcome, as shops do to log or serve one. Its bigints become decimal strings. */
 function printable(outcome: Outcome): Outcome {
-  const fields = Object.entries(outcome).map(([name, value]) => [
-    name,
-    typeof value === "bigint" ? String(value) : value,
-  ]);
-  return Object.defineProperty(outcome, "toJSON", { value: () => Object.fromEntries(fields) });
+  const text = () =>
+    JSON.stringify({ ...outcome }, (_, value) => (typeof value === "bigint" ? String(value) : value));
+  return Object.defineProperty(outcome, "toJSON", { value: () => JSON.parse(text()) });
 }
 
 /** Opens a till, yields its takings, and closes it when the loop ends. The signal ends the loop, by throwing. */

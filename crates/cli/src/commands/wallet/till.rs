@@ -42,7 +42,7 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
     let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
     let (mut json, requests) = (describe(id, terms), tills::requests(&common.location, &network)?);
     let disposition = requests.disposition(&paid).await?;
-    let is_paid = matches!(requests.known_state(terms.reference).await, Ok(RequestState::Paid(_)));
+    let is_paid = matches!(requests.known_state(terms.reference).await, Ok(RequestState::Paid));
     let (pays_request, remark) = match disposition {
         Disposition::Doubtful if is_paid && requests.would_keep(&paid).await? => (
             Some(true),

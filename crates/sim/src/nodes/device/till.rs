@@ -52,9 +52,9 @@ impl Till {
                     .teach(order, request, 0, |_| Fit::Unrelated);
             }
             match order.state(request) {
-                RequestState::Paid(_) => {
+                RequestState::Paid => {
                     let is_kept = |(id, terms, fit): &&(_, _, _)| {
-                        order.ruling(*id, terms, *fit, Sight::Current).disposition == Ok(Disposition::Paid)
+                        order.ruling(*id, terms, *fit, Sight::Partial).disposition == Ok(Disposition::Paid)
                     };
                     let (sale, ..) = takings.iter().find(is_kept).expect("a paid order keeps a payment");
                     context.judge().called_paid(device, number, *sale);

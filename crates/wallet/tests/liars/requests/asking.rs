@@ -46,7 +46,8 @@ async fn an_ordinary_sale_asks_nothing_and_a_later_question_finds_a_refund() {
     assert_eq!(till.requests().await_sale("tea", Duration::ZERO).await.unwrap().1, opened);
     let sale = shop.pay(1, &request, right);
     let standing = shop.while_waiting(&till, || shop.just_confirmed(sale.clone())).await;
-    assert_eq!((opened.state, standing.state), (RequestState::Open, paid_by(&sale)));
+    assert_eq!((opened.state, standing.state), (RequestState::Open, RequestState::Paid));
+    assert_eq!(standing.payments, [SalePayment { id: sale.confirmation.id(), returned: Some(Amount(0)) }]);
     assert_eq!((standing.returned, shop.searches()), (Some(Amount(0)), 0));
 
     shop.wallet.receipt(shop.wallet.begin_refund(&sale, Default::default()).await.unwrap()).await.unwrap();

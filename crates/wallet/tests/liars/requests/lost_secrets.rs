@@ -92,7 +92,7 @@ async fn a_made_up_nonce_does_not_displace_the_payment_of_a_sale() {
     let sale = shop.just_confirmed(shop.pay(1, &request, right));
     shop.show(0..3, &[&strangers, &sale]);
     shop.take(&[&strangers, &sale]).await;
-    assert_eq!(shop.state(&request).await, paid_by(&sale));
+    assert!(shop.is_paid_by(&request, &sale).await);
     assert_eq!(shop.disposition(&strangers).await, Disposition::Doubtful);
     shop.assert_paid_back(&[]);
 }

@@ -2,8 +2,9 @@
 
 mod asking;
 mod crowds;
+mod knowing;
 mod lost_secrets;
-mod naming;
+mod paid_twice;
 mod polls;
 mod recovery;
 mod refunds;
@@ -20,7 +21,7 @@ use tallyline_api::archive::{self, Awaited, History, Proof};
 use tallyline_api::delivery::Page;
 use tallyline_protocol::{Expiry, PayBack, PaymentRequest, RequestReference, Stamp, Timestamp};
 use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Disposition, Holdup, Paid, RequestState, Requests};
+use tallyline_wallet::{Disposition, Holdup, Paid, RequestState, Requests, SalePayment};
 
 use super::*;
 
@@ -42,6 +43,8 @@ struct Shown {
     fetched: usize,
     /// Whether its lists end before any till started.
     lags: bool,
+    /// How far the validators' clocks are behind the till's.
+    skew: Duration,
     /// How much older its answers to a search by reference are than those to a search by label.
     references_trail: Duration,
     /// Whether it cannot reach the validators, though its lists look recent by a till's clock.
@@ -82,7 +85,7 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
         let payments = Vec::from_iter(shown.receipts.get(at).map(|it| disks::status(&own, it.payment())));
         let next = (at + 1 < shown.receipts.len()).then(|| (at + 1).to_string());
         let age = if query.contains_key("reference") { shown.references_trail } else { Duration::ZERO };
-        let caught_up_to = if shown.lags { Timestamp(0) } else { SystemClock.now() - age };
+        let caught_up_to = if shown.lags { Timestamp(0) } else { SystemClock.now() - age - shown.skew };
         up(&shown).map(|()| {
             Json(History {
                 unconfirmed_horizon: None,
@@ -90,7 +93,7 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
                 next,
                 caught_up_to,
                 horizon: shown.horizon,
-                fresh: !shown.is_cut_off && query.contains_key("fresh"),
+                fresh: !shown.is_cut_off && !shown.lags && query.contains_key("fresh"),
             })
         })
     };
@@ -106,9 +109,9 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
                 unconfirmed_horizon: None,
                 payments,
                 next: None,
-                caught_up_to: if shown.lags { Timestamp(0) } else { SystemClock.now() },
+                caught_up_to: if shown.lags { Timestamp(0) } else { SystemClock.now() - shown.skew },
                 horizon: shown.horizon,
-                fresh: !shown.is_cut_off && query.contains_key("fresh"),
+                fresh: !shown.is_cut_off && !shown.lags && query.contains_key("fresh"),
             })
         })
     };
@@ -263,6 +266,15 @@ impl Shop {
         self.requests().state(request.reference).await.unwrap()
     }
 
+    async fn is_paid_by(&self, request: &PaymentRequest, paid: &Paid) -> bool {
+        self.state(request).await == RequestState::Paid && is_paid_by(&self.requests(), request, paid).await
+    }
+
+    async fn assert_unvouched(&self, request: &PaymentRequest) {
+        let standing = self.requests().standing(request.reference).await.unwrap();
+        assert_eq!((standing.state, standing.returned), (RequestState::Paid, None));
+    }
+
     /// A payment that is right, unless `change` makes it otherwise.
     fn pay(&self, payer: u64, request: &PaymentRequest, change: impl FnOnce(&mut Terms)) -> Paid {
         let issued_at = RequestReference::parse(&request.reference).unwrap().opens_at();
@@ -333,8 +345,13 @@ fn short(terms: &mut Terms) {
     terms.amount.0 -= 1;
 }
 
-fn paid_by(paid: &Paid) -> RequestState {
-    RequestState::Paid(Some(paid.confirmation.id()))
+/// Whether the sale is paid, by this payment, and any other has gone back.
+async fn is_paid_by(requests: &Requests, request: &PaymentRequest, paid: &Paid) -> bool {
+    let standing = requests.standing(request.reference).await.unwrap();
+    let (own, others): (Vec<&SalePayment>, _) =
+        standing.payments.iter().partition(|it| it.id == paid.confirmation.id());
+    let is_kept = own.first().is_some_and(|it| it.returned == standing.returned);
+    standing.is_sale_paid() && is_kept && others.iter().all(|it| it.returned == Some(PRICE))
 }
 
 /// A till gives the archives only a second, which a busy machine can miss.
@@ -444,14 +461,14 @@ async fn a_refunded_sale_is_shown_with_what_has_gone_back_and_a_second_payment_t
     let reference = PayBack { original: second.confirmation.id(), number: 0 }.reference();
     shop.show(0..3, &[&first, &shop.pay(3, &request, |terms| terms.reference = reference)]);
     until(async || {
-        shop.state(&request).await == paid_by(&first)
+        shop.is_paid_by(&request, &first).await
             && requests.standing(request.reference).await.unwrap().returned == Some(PRICE)
     })
     .await;
 
     shop.take(&[&first, &second]).await;
     shop.assert_paid_back(&[&first]);
-    assert_eq!(shop.state(&request).await, paid_by(&second));
+    assert!(shop.is_paid_by(&request, &second).await);
     // A stranger cannot pay back.
     until(async || requests.standing(request.reference).await.unwrap().returned == Some(Amount(0))).await;
 }
@@ -462,13 +479,13 @@ async fn a_sale_does_not_expire_when_a_snapshot_and_one_archive_hide_it() {
     let request = shop.open(Duration::ZERO).await;
     let (put_back, sale) = (shop.snapshot(), shop.pay(1, &request, right));
     shop.take(&[&sale]).await;
-    assert_eq!(shop.state(&request).await, RequestState::Paid(None));
+    shop.assert_unvouched(&request).await;
     put_back();
     shop.show(0..1, &[]);
     assert_eq!(shop.state(&request).await, RequestState::Open);
     shop.show(1..2, &[&shop.pay(2, &request, late), &sale]);
     shop.archives[1].lock().waits_for = Some(Awaited::Payment);
-    assert_eq!(shop.requests().outcome(request.reference).await.unwrap(), paid_by(&sale));
+    assert_eq!(shop.requests().outcome(request.reference).await.unwrap(), RequestState::Paid);
     assert!(!shop.requests().turns_down(&sale).await.unwrap());
 }
 
@@ -499,7 +516,7 @@ async fn a_snapshot_gives_up_no_sale_that_was_paid() {
     shop.archives[1..].iter().for_each(|it| it.lock().horizon = Some(request.expires_at));
     assert!(both_fail().await);
     shop.show(1..2, &[&sale]);
-    until(async || give_up(&request).await.ok() == Some(paid_by(&sale))).await;
+    until(async || give_up(&request).await.ok() == Some(RequestState::Paid)).await;
     until(async || give_up(&unpaid).await.ok() == Some(RequestState::GivenUp)).await;
     shop.take(&[&sale]).await;
     shop.assert_paid_back(&[]);
@@ -548,12 +565,12 @@ async fn a_paid_order_that_a_backup_lacks_is_paid_when_it_is_opened_again() {
     shop.show(0..1, &[]);
     shop.show(1..2, &[&sale]);
     let again = shop.requests().open(PRICE, " tea\r\n", LONG).await.unwrap();
-    assert_eq!(shop.requests().outcome(again.reference).await.unwrap(), paid_by(&sale));
+    assert_eq!(shop.requests().outcome(again.reference).await.unwrap(), RequestState::Paid);
     put_back();
     let (requests, brief) = (shop.requests(), shop.open(Duration::ZERO).await);
     let state = requests.outcome(brief.reference).await.unwrap();
     let standing = requests.standing_after(brief.reference, state).await.unwrap();
-    assert_eq!((standing.state, standing.sale), (RequestState::Expired, paid_by(&sale)));
+    assert_eq!((standing.state, standing.sale), (RequestState::Expired, RequestState::Paid));
     put_back();
     assert_eq!(shop.requests().open_until(PRICE, "tea", request.expires_at, LONG).await.unwrap(), request);
     let early = shop.requests().open_until(PRICE, "tea", request.expires_at, PATIENCE).await;
@@ -603,7 +620,7 @@ async fn of_two_right_payments_one_stays_though_a_snapshot_hears_them_in_the_oth
     shop.show(0..3, &[]);
     timeout(PATIENCE, till.paid_back()).await.unwrap();
     shop.assert_paid_back(&[&other, &wrong]);
-    assert_eq!(shop.state(&request).await, paid_by(&sale));
+    assert!(shop.is_paid_by(&request, &sale).await);
 }
 
 #[tokio::test]
@@ -617,12 +634,12 @@ async fn a_snapshot_with_no_archive_does_not_call_a_returned_payment_the_sale() 
     let mut till =
         Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), Mark::START).unwrap();
     till.accept(&shop.file(&other)).await.unwrap();
-    assert_eq!(shop.state(&request).await, RequestState::Paid(None));
+    shop.assert_unvouched(&request).await;
     // Nor does one archive that lacks the pay-back change that, or a majority that is cut off.
     for up in [1, 3] {
         let behind = || Shown { is_up: true, is_cut_off: true, ..Shown::default() };
         shop.archives[..up].iter().for_each(|it| *it.lock() = behind());
-        assert_eq!(shop.state(&request).await, RequestState::Paid(None));
+        shop.assert_unvouched(&request).await;
     }
 }
 
@@ -634,7 +651,7 @@ async fn a_payment_that_was_saved_pays_its_request_however_late_that_is_asked_an
     shop.take(&[&paid]).await;
     for listed in [&[][..], &[&paid]] {
         shop.show(0..3, listed);
-        assert_eq!(shop.state(&request).await, paid_by(&paid));
+        assert!(shop.is_paid_by(&request, &paid).await);
         assert!(shop.archives.iter().all(|it| it.lock().fetched == 0));
     }
 }
@@ -686,9 +703,9 @@ async fn a_snapshot_that_reaches_no_archive_calls_no_earlier_payment_the_sale() 
     assert!(timeout(Duration::from_millis(1500), till.next()).await.is_err());
     shop.show(0..1, &[]);
     assert_eq!(timeout(PATIENCE, till.next()).await.unwrap().unwrap().disposition, Disposition::Duplicate);
-    assert_eq!(shop.state(&request).await, RequestState::Paid(None));
+    shop.assert_unvouched(&request).await;
     shop.show(0..2, &[]);
-    assert_eq!(shop.state(&request).await, paid_by(&sale));
+    assert!(shop.is_paid_by(&request, &sale).await);
 }
 
 /// The first has gone back as another till's duplicate, or by the merchant's refund.

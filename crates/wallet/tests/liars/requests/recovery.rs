@@ -41,7 +41,7 @@ async fn a_terminal_that_is_made_again_ends_its_earlier_sales() {
     let request = shop.terminal(shop.folder.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
     let (sale, terminal) = (shop.pay(1, &request, right), shop.terminal(shop.folder.path(), [8; 32]));
     shop.show(0..3, &[&sale]);
-    until(async || terminal.state(request.reference).await.unwrap() == paid_by(&sale)).await;
+    until(async || is_paid_by(&terminal, &request, &sale).await).await;
 }
 
 #[tokio::test]
@@ -80,7 +80,7 @@ async fn a_request_whose_history_is_lost_ends_as_unknown_once_every_archive_says
     assert_eq!(outcome, RequestState::Unknown);
     let sale = shop.pay(1, &request, right);
     shop.take(&[&sale]).await;
-    assert!(matches!(shop.state(&request).await, RequestState::Paid(_)));
+    assert!(shop.is_paid_by(&request, &sale).await);
 }
 
 #[tokio::test]
@@ -221,7 +221,7 @@ async fn a_till_that_catches_up_learns_of_lost_history() {
             let horizon = lost.filter(|_| index < holed);
             *archive.lock() = Shown { is_up: true, has_empty_stream: true, horizon, ..Shown::default() };
         }
-        assert_eq!(till.takings().catch_up(Timestamp(since)).await.unwrap(), expected);
+        assert_eq!(till.takings().catch_up(Timestamp(since)).await.unwrap().horizon, expected);
     }
 }
 
@@ -238,9 +238,9 @@ async fn another_codes_payment_pays_a_request_by_its_deadline_whichever_fast_clo
         let disk = tempfile::tempdir().unwrap();
         let terminal = shop.terminal(disk.path(), [7; 32]);
         let request = terminal.open_until(PRICE, "tea", expires_at, LONG).await.unwrap();
-        let state = if deadline == expires_at { paid_by(&sale) } else { RequestState::Expired };
+        let state = if deadline == expires_at { RequestState::Paid } else { RequestState::Expired };
         assert_eq!(terminal.outcome(request.reference).await.unwrap(), state, "{fast} are fast");
-        assert_eq!(terminal.standing(request.reference).await.unwrap().sale, paid_by(&sale));
+        assert!(is_paid_by(&terminal, &request, &sale).await);
     }
 }
 
@@ -254,7 +254,7 @@ async fn a_sale_that_a_later_code_has_paid_ends_the_wait_and_cannot_be_given_up(
     shop.show(0..3, &[&sale]);
     let outcome = timeout(PATIENCE, requests.outcome(request.reference)).await.unwrap();
     assert_eq!(outcome.unwrap(), RequestState::Open);
-    assert_eq!(requests.give_up(request.reference).await.unwrap(), paid_by(&sale));
+    assert_eq!(requests.give_up(request.reference).await.unwrap(), RequestState::Paid);
     assert!(shop.wallet.payments().unwrap().is_empty());
 }
 
@@ -319,8 +319,8 @@ async fn a_notice_that_loses_to_a_payment_does_not_hold_up_the_till_that_gave_it
     shop.show(0..3, &[]);
     shop.archives.iter().for_each(|it| it.lock().source = Some(comes_with_the_notice.clone()));
     let answer = requests.give_up(request.reference).await;
-    assert_eq!(requests.known_state(request.reference).await.unwrap(), paid_by(&sale));
-    assert_eq!(answer.unwrap(), paid_by(&sale));
+    assert_eq!(requests.known_state(request.reference).await.unwrap(), RequestState::Paid);
+    assert_eq!(answer.unwrap(), RequestState::Paid);
     assert_eq!(shop.wallet.payments().unwrap().len(), 1, "it signs a notice, and no decision");
 }
 
@@ -337,7 +337,7 @@ async fn a_snapshot_that_is_handed_a_returned_payment_vouches_for_nothing_and_ke
     assert_eq!(shop.requests().standing(request.reference).await.unwrap().returned, None);
     assert_eq!(shop.requests().disposition(&other).await.unwrap(), Disposition::Doubtful);
     shop.show(0..3, &[&sale, &other]);
-    until(async || shop.state(&request).await == paid_by(&sale)).await;
+    until(async || shop.is_paid_by(&request, &sale).await).await;
     shop.assert_paid_back(&[&other]);
 }
 

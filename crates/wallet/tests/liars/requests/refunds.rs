@@ -37,7 +37,7 @@ async fn a_second_payment_that_is_heard_first_undoes_no_refund() {
     shop.show(0..3, &[&sale, &second]);
     timeout(PATIENCE, till.paid_back()).await.unwrap();
     assert_eq!([&sale, &second].map(|it| shop.returned(it)), [2, PRICE.0]);
-    assert_eq!(shop.state(&request).await, paid_by(&sale));
+    assert!(shop.is_paid_by(&request, &sale).await);
 }
 
 #[tokio::test]

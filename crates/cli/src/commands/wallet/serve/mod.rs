@@ -25,8 +25,8 @@ use serde_json::json;
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{Network, Retry, random};
 use tallyline_service::http::{self, Server, TlsFiles};
-use tallyline_service::{HttpConfig, Problem, Shutdown, create_private, read_private};
-use tallyline_wallet::{Mark, Requests, Takings, Terminal, Wallet};
+use tallyline_service::{HttpConfig, Monitor, Problem, Shutdown, create_private, read_private};
+use tallyline_wallet::{Holdup, Mark, Requests, Takings, Terminal, Wallet};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, OpenApi};
 
@@ -60,7 +60,7 @@ pub struct Args {
 #[openapi(
     info(title = "Tallyline wallet", description = "Paying, selling and refunding. Amounts are in minor units, and times in microseconds since 1970."),
     paths(
-        payments::balance, payments::pay, payments::show, payments::refund,
+        payments::balance, payments::pay, payments::show, payments::refund, payments::refund_sale,
         sales::open, sales::show, sales::give_up, sales::code, sales::events, report::day,
     ),
     security(("token" = []))
@@ -142,20 +142,27 @@ fn routes(shop: Shop, token: [u8; 32]) -> Router {
     let mut document = Document::openapi();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
-    let monitor = tallyline_service::Monitor::new();
-    monitor.set_ready();
+    let (monitor, requests) = (Monitor::new(), shop.requests.clone());
+    let ready = monitor.ready_route().route_layer(axum::middleware::map_request(move |request: Request| {
+        match requests.is_shut_out() {
+            true => monitor.set_not_ready(Holdup::Key.to_string()),
+            false => monitor.set_ready(),
+        }
+        std::future::ready(request)
+    }));
     Router::new()
         .route("/v1/balance", get(payments::balance))
         .route("/v1/payments", post(payments::pay))
         .route("/v1/payments/{id}", get(payments::show))
         .route("/v1/payments/{id}/refunds/{number}", put(payments::refund))
         .route("/v1/sales/{label}", put(sales::open).get(sales::show).delete(sales::give_up))
+        .route("/v1/sales/{label}/refunds/{number}", put(payments::refund_sale))
         .route("/v1/sales/{label}/qr.svg", get(sales::code))
         .route("/v1/events", get(sales::events))
         .route("/v1/report", get(report::day))
         .route_layer(axum::middleware::map_request_with_state(token, authorize))
         .with_state(Arc::new(shop))
-        .merge(monitor.ready_route())
+        .merge(ready)
         .merge(http::openapi(document))
 }
 

@@ -179,6 +179,26 @@ pub async fn refund(
     answer
 }
 
+/// Refunds all or part of a sale, once for each number. If the sale was paid twice, this chooses the payment that the shop keeps.
+#[utoipa::path(put, path = "/v1/sales/{label}/refunds/{number}", request_body = NewRefund,
+    params(("label" = String, Path), ("number" = u16, Path, description = "From 1"), Waiting),
+    responses(
+        (status = 200, description = "The refund is final", body = Outgoing),
+        (status = 202, description = "It is signed and may still go through. Ask again", body = Outgoing),
+        (status = "default", description = "`unknown_sale`, `unpaid`, `unavailable`, or as for a payment's refund", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+pub async fn refund_sale(
+    State(shop): Shared,
+    Path((label, number)): Path<(String, NonZeroU16)>,
+    waiting: Query<Waiting>,
+    asked: Json<NewRefund>,
+) -> Answer {
+    let id = shop.requests.payment_to_refund(shop.wallet()?, &label, Some(number.get())).await;
+    let id = id.map_err(|error| shop.problem(error))?;
+    refund(State(shop), Path((id, number)), waiting, asked).await
+}
+
 impl NewPayment {
     fn bill(self, shop: &Shop) -> Result<Bill, String> {
         let within = self.within_s.map(Duration::from_secs);

@@ -51,14 +51,20 @@ pub struct Sale {
     state: &'static str,
     /// Whether this code or any other for the label has been paid. One that outlives this code leaves it unpaid.
     sale_paid: bool,
-    /// The payment that the shop keeps. It is null for a paid sale while the till has two and neither has gone back, or while too
-    /// few archives answer about one from before the server started.
-    #[schema(value_type = Option<String>)]
-    payment: Option<PaymentId>,
-    /// How much of that has gone back. It is null if too few archives answered.
+    /// The sale's payments that this till knows of. If there are several, the shop keeps one, and no till can say which beforehand.
+    payments: Vec<SalePayment>,
+    /// How much of the price has been refunded. It is null if too few archives answered.
     returned: Option<Minor>,
-    /// Why it is still open, if it may have ended without this till knowing.
+    /// Why this till may be behind, if the sale may have been paid or the code have ended without its knowing.
     holdup: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct SalePayment {
+    #[schema(value_type = String)]
+    id: PaymentId,
+    /// How much of it has gone back. It is null if too few archives answered.
+    returned: Option<Minor>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -75,7 +81,7 @@ pub struct Event {
     mark: String,
     #[serde(flatten)]
     payment: Payment,
-    /// `paid` if it pays a sale. `unrequested` if it names none. `doubtful` if it is not known yet whether the shop keeps it.
+    /// `paid` if the sale that it names is paid, so deliver once for each label. `unrequested` if it names none. `doubtful` if it is not known yet whether the shop keeps it.
     /// `late`, `duplicate`, `wrong_amount` or `given_up` if the till pays it back.
     #[schema(value_type = String)]
     disposition: Disposition,
@@ -141,8 +147,8 @@ pub async fn give_up(State(shop): Shared, Path(name): Path<String>) -> Result<Js
     };
     let state = state.map_err(problem)?;
     let refusal = |code, why| Problem::new(StatusCode::CONFLICT, code, Retry::No, why);
-    if let RequestState::Paid(payment) = state {
-        return Err(refusal("already_paid", "the sale is paid; refund it").with("payment", payment));
+    if state == RequestState::Paid {
+        return Err(refusal("already_paid", "the sale is paid; refund it"));
     }
     if !names_a_code {
         let why = "a label cannot be given up, since another till may have a code for it; give up this till's code, by putting its `reference` in place of the label";
@@ -207,7 +213,11 @@ impl Shop {
             expires_at,
             state: standing.state.name(),
             sale_paid: standing.is_sale_paid(),
-            payment: standing.payment(),
+            payments: standing
+                .payments
+                .iter()
+                .map(|it| SalePayment { id: it.id, returned: it.returned.map(Minor) })
+                .collect(),
             returned: standing.returned.map(Minor),
             holdup: standing.holdup.map(|holdup| holdup.to_string()),
         })
