@@ -61,6 +61,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [What tills ask the archives when a node fails](wallets/tills-when-a-node-fails.md)
 - [Sparing the archives: what tills ask of them, and its bound](wallets/sparing-the-archives.md)
 - [Giving up a code, in the run that made it](wallets/giving-up-a-code.md): why no label can be given up.
+- [A till says only what it knows](wallets/what-a-till-knows.md): no named payment, silence, clocks, closed shops and the day's report.
 - [Delivery nodes hand in](wallets/delivery-hands-in.md)
 - [A wallet asks no archive for an ordinary payment](wallets/checkups.md)
 - [An expiry takes one short question](wallets/cheap-expiries.md)

@@ -1,5 +1,7 @@
 # When a paid sale names its payment
 
+Superseded: a sale [no longer names one](what-a-till-knows.md#which-payment-stays).
+
 ## The problem
 
 A sale that is paid twice keeps one payment. `paid` always named one, and it could be the one that went back:

@@ -233,6 +233,13 @@ impl Applicant {
         Self { account, key, warrant }
     }
 
+    /// Whether the key that the account began with gave its warrant.
+    pub fn is_of_the_first_key(&self) -> bool {
+        let (domain, key) = (Domain::Warrant, self.account.key);
+        let digest = domain.hash(&(self.account, self.key.public()));
+        SignatureCheck { key, domain, digest, signature: self.warrant }.holds()
+    }
+
     /// For a terminal, which was given the request secret and the [warrant](Self::warrant).
     pub fn of_terminal(account: Account, request_secret: &[u8; 32], warrant: Signature) -> Self {
         Self { account, key: Self::key(request_secret), warrant }

@@ -62,6 +62,7 @@ pub use log::{Log, Options};
 pub use mirrored::{MirrorError, MirroredLog, MirroredReader, Pair, Scan};
 pub use pruner::Pruner;
 pub use reader::LogReader;
+pub use os_errors::with_a_descriptor;
 pub use real_disk::RealDisk;
 pub use record::{MAX_HEAD_BYTES, MAX_PAYLOAD_BYTES, Record};
 pub use scratch_disk::ScratchDisk;

@@ -10,7 +10,7 @@ const DESCRIPTOR_TRIES: u32 = 5000;
 const DESCRIPTOR_PAUSE: Duration = Duration::from_millis(2);
 
 /// A flood of connections can use up the process's descriptors for a moment. That is no failure of the disk, so it is sat out.
-pub(crate) fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+pub fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let is_lack =
         |error: &io::Error| matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE));
     for _ in 0..DESCRIPTOR_TRIES {

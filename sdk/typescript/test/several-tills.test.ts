@@ -310,6 +310,9 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     const { account, wallet } = await bereft(t);
     const till = await open(t, { account, wallet, archives: [NOWHERE] });
     await rejects(till.request(TEA), { code: "no_archive", retry: true });
+    const terminal = { account, requestSecret: await wallet.requestSecret(), warrant: wallet.warrant() };
+    t.mock.method(globalThis, "fetch", () => Promise.reject(new Error("the bank is down too")));
+    await rejects((await open(t, terminal)).request(TEA), { code: "no_archive" });
   });
 
   test("a made-up nonce blocks no label of an account that has had one key", async (t) => {
@@ -402,6 +405,13 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
       ),
     );
     deepEqual(await till.request(TEA), tea);
+    await till.close();
+    const real = fetch;
+    t.mock.method(globalThis, "fetch", (url: string, init: RequestInit) =>
+      url.includes(`${terminal.account}?`) ? Promise.reject(new Error("the bank is down")) : real(url, init),
+    );
+    const again = await open(t, { ...terminal, journal: inMemory(lines) });
+    await rejects(again.request({ ...TEA, reference: "cake" }), { code: "account_closed" });
   });
 
   test("a till that learns a secret late pays back what it had passed over", async (t) => {
@@ -452,11 +462,12 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     // However slow this machine is, the payment has only just been made.
     t.mock.method(Date, "now", () => Number(timestamp / 1000n) + 1);
     equal(await returnedOf(till), null);
-    more = { caught_up_to: Number(timestamp) - 3e6 };
+    more = { caught_up_to: Number(timestamp) - 3e6, fresh: false };
     equal(await returnedOf(till), null);
     more = { fresh: false };
     equal(await returnedOf(till), null);
-    more = {};
+    // How far a fresh list reaches goes by the validators' clocks.
+    more = { caught_up_to: Number(timestamp) - 3e6 };
     await eventually("it knows", async () => (await returnedOf(till)) === 0n);
   });
 
@@ -547,7 +558,7 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
   });
 
   test("a taking does not pass for new by a clock that the archives have shown to be slow", async (t) => {
-    const archives = await archivesThatSay(t, () => ({ now: Date.now() * 1000 + 3.6e9 }));
+    const archives = await archivesThatSay(t, () => ({ now: Date.now() * 1000 + 3.6e9, fresh: false }));
     const till = await open(t, { ...(await shop()).terminal, archives });
     const { timestamp } = await pay(till, (await till.request(TEA)).uri);
     t.mock.method(Date, "now", () => Number(timestamp / 1000n) + 1);

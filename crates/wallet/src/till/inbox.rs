@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tallyline_protocol::{Account, Network};
 use tallyline_service::amendments::once_learned_blocking;
 use tallyline_service::write_atomic;
-use tallyline_store::{DataFolder, create_folder_durably};
+use tallyline_store::{DataFolder, create_folder_durably, with_a_descriptor};
 
 use crate::{Error, Paid};
 
@@ -47,9 +47,9 @@ impl Inbox {
     pub(super) fn take(&self, save: impl FnOnce(Vec<Paid>) -> Result<(), Error>) -> Result<(), Error> {
         let failed = |error| Error::File(self.folder.clone(), error);
         let (mut paths, mut payments) = (Vec::new(), Vec::new());
-        for path in self.list().map_err(failed)? {
+        for path in with_a_descriptor(|| self.list()).map_err(failed)? {
             let misses = self.network.key_misses();
-            match Paid::to(&self.account, &self.network, &fs::read(&path).map_err(failed)?) {
+            match Paid::to(&self.account, &self.network, &with_a_descriptor(|| fs::read(&path)).map_err(failed)?) {
                 Ok(paid) => {
                     payments.push(paid);
                     paths.push(path);

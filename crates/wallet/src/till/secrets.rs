@@ -126,9 +126,13 @@ impl Requests {
         Ok(())
     }
 
-    /// A till can lack one only if the account had had another key when the bank first answered it, or if the bank never has.
+    /// A till can lack one only if the account has had another key. Its warrant shows that, or else the bank's first answer.
     pub(super) async fn may_lack_a_secret(&self) -> Result<bool, Error> {
-        Ok(self.paid_back_until().await.is_err() || self.on_disk(|files| Ok(files.has_later_key())).await?)
+        if let Some(applicant) = self.wallet.applicant.get() {
+            return Ok(!applicant.is_of_the_first_key());
+        }
+        let _or_nothing_shows_it = self.paid_back_until().await;
+        self.on_disk(|files| Ok(files.has_later_key())).await
     }
 
     async fn saved_secrets(&self) -> Result<&[[u8; 32]], Error> {

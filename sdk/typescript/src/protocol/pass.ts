@@ -82,6 +82,12 @@ export function applicantOf(account: Account, signer: SecretKey): Applicant {
   };
 }
 
+/** Whether the key that the account began with gave this warrant. */
+export function isOfTheFirstKey(account: Account, { requestSecret, warrant }: Applicant): boolean {
+  const signed = digest("tl/warrant", Warranted, { account, key: keyOf(requestSecret).publicKey });
+  return signatureHolds(parseAccount(account).key, "tl/warrant", signed, warrant);
+}
+
 /** What to post to the account's bank. */
 export function application(
   network: Network,

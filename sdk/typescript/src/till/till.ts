@@ -17,6 +17,7 @@ import { RowList } from "../journal/rows.js";
 import { type Account, parseAddress } from "../protocol/account.js";
 import { decode, encode, fixed, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
+import { isOfTheFirstKey } from "../protocol/pass.js";
 import { parseId } from "../protocol/pasted.js";
 import { isCancel, Payment } from "../protocol/payment.js";
 import { base64, platform } from "../protocol/platform.js";
@@ -279,11 +280,12 @@ export class Till {
     if (this.#options.wallet) await this.#askBank();
     const latest = this.#requests.find(order.reference);
     const isClosed = !latest && (await this.#checkup.isClosed());
-    if (!latest || (order.expiresAt ?? latest.expiresAt) !== latest.expiresAt)
-      await this.#refuseIfDoubtful(order);
     this.#ensureOpen();
     ensure(!isClosed, "account_closed", "the bank has closed this account, so it could pay nothing back");
     ensure(latest || !this.#passes.isShutOut, "other_key", SHUT_OUT.message);
+    if (!latest || (order.expiresAt ?? latest.expiresAt) !== latest.expiresAt)
+      await this.#refuseIfDoubtful(order);
+    this.#ensureOpen();
     const request = this.#requests.open(order);
     await this.#writer.saved();
     return { ...request, uri: requestUri(this.#options.network, request) };
@@ -546,15 +548,19 @@ export class Till {
   async #refuseIfDoubtful({ amount, reference: label }: Order): Promise<void> {
     const { network, account, wallet } = this.#options;
     const isBehind = !this.#streams.roles.isAbreast;
-    if (isBehind) await this.#askBank().catch(() => {});
-    const isKeyLater = this.#bankSaid?.hasLaterKey || (wallet && laterKeys.has(wallet));
+    const warrant = isBehind ? this.#options.warrant?.trim() : undefined;
+    if (isBehind && !warrant) await this.#askBank().catch(() => {});
+    const isKeyLater =
+      this.#bankSaid?.hasLaterKey ||
+      (wallet && laterKeys.has(wallet)) ||
+      (warrant && this.#secret && !isOfTheFirstKey(account, { requestSecret: this.#secret, warrant }));
     const briefly = <T>(work: (signal: AbortSignal) => Promise<T>): Promise<T> => {
       const scope = new Scope(this.#scope.signal).endAfter(PATIENCE_MS);
       return work(scope.signal).finally(scope.end);
     };
     const isUnchecked =
       isBehind &&
-      (isKeyLater || !this.#bankSaid) &&
+      isKeyLater &&
       !(await briefly((signal) => this.#requests.seekStrays(label, amount, signal)));
     for (const stray of this.#requests.straysOf(label)) {
       const word = isKeyLater

@@ -287,6 +287,22 @@ fn a_new_key_voids_the_old_passes_and_their_streams_and_no_pass_is_logged() {
     }
 }
 
+#[test]
+fn a_terminal_of_a_replaced_key_opens_no_sale() {
+    let scene = Scene::new();
+    let rig = &scene.rig;
+    rig.run("wallet terminal --dir . --name bob --out wallets/counter").expect(0);
+    rig.run("request --dir . --name counter --amount 5 --reference tea").expect(0);
+    scene.order(scene.bob, "/signer", json!({"key": SecretKey::generate().public()}));
+    let (counter, mut labels) = (crate::serving::Shop::start(rig, "counter"), 0..);
+    eventually("it refuses", || {
+        let path = format!("/v1/sales/{}", labels.next()?);
+        (counter.ask(rig, Method::PUT, &path, json!({"amount": 5})).1["code"] == "other_key").then_some(())
+    });
+    assert_eq!(counter.ask(rig, Method::GET, "/ready", Value::Null).0, 503);
+    eventually("it says why", || counter.get(rig, "/v1/sales/tea")["holdup"].as_str()?.find("key"));
+}
+
 /// Whether Bob's stream from a delivery node ends in the promised time, if every archive dies and `change` follows.
 fn ends_with_no_archive(scene: &mut Scene, change: impl FnOnce(&mut Scene)) -> bool {
     let (bob, http) = (scene.bob, reqwest::Client::builder().no_proxy().build().unwrap());
