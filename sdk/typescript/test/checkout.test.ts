@@ -296,7 +296,14 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await restored.request({ amount: 100n, reference: "tea" });
     equal(
       JSON.stringify(await restored.outcome("tea")),
-      JSON.stringify({ state: "paid", payments: [{ id: sale.id, returned: "30" }, { id: takings[2]?.id, returned: "100" }], returned: "30" }),
+      JSON.stringify({
+        state: "paid",
+        payments: [
+          { id: sale.id, returned: "30" },
+          { id: takings[2]?.id, returned: "100" },
+        ],
+        returned: "30",
+      }),
     );
   });
 

@@ -43,13 +43,20 @@ describe("on a closed network", { timeout: 3 * PATIENCE_MS }, () => {
 
   test("a terminal of a replaced key opens no sale", async (t) => {
     const shop = await devnet.wallet(await devnet.customer());
-    const terminal = { account: shop.account, requestSecret: await shop.requestSecret(), warrant: shop.warrant() };
+    const terminal = {
+      account: shop.account,
+      requestSecret: await shop.requestSecret(),
+      warrant: shop.warrant(),
+    };
     await devnet.order("PUT", `${shop.account}/signer`, { key: SecretKey.generate().publicKey });
     const till = await Till.open({ ...terminal, network: devnet.network, journal: inMemory() });
     t.after(() => till.close());
     let label = 0;
     await eventually("it refuses", () =>
-      till.request({ amount: 5n, reference: String(label++) }).then(() => false, ({ code }) => code === "other_key"),
+      till.request({ amount: 5n, reference: String(label++) }).then(
+        () => false,
+        ({ code }) => code === "other_key",
+      ),
     );
   });
 

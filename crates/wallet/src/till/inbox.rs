@@ -49,7 +49,11 @@ impl Inbox {
         let (mut paths, mut payments) = (Vec::new(), Vec::new());
         for path in with_a_descriptor(|| self.list()).map_err(failed)? {
             let misses = self.network.key_misses();
-            match Paid::to(&self.account, &self.network, &with_a_descriptor(|| fs::read(&path)).map_err(failed)?) {
+            match Paid::to(
+                &self.account,
+                &self.network,
+                &with_a_descriptor(|| fs::read(&path)).map_err(failed)?,
+            ) {
                 Ok(paid) => {
                     payments.push(paid);
                     paths.push(path);
