@@ -40,6 +40,8 @@ impl Terms {
     /// Whether a payment on these terms may be paid back: it is no cancel, pay-back or deposit. A deposit's would go to the
     /// treasury and stay there, since nothing returns a pay-back.
     pub fn can_be_paid_back(&self) -> bool {
-        !self.is_self_payment() && !self.payer.is_treasury() && PayBack::from_reference(&self.reference).is_none()
+        !self.is_self_payment()
+            && !self.payer.is_treasury()
+            && PayBack::from_reference(&self.reference).is_none()
     }
 }
