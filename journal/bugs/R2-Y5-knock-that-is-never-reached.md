@@ -8,7 +8,7 @@ Status: the failed bill is fixed; the allowance that is tied up while the bank i
 
 **Cause.** A knock lies ahead by an amount of money, which is a guess. The slow device waited for as long as the other spent anything, and otherwise cancelled all below the knock.
 
-**Fix.** The slow device knocks again, nearer, if the other would need over 16 more lists to arrive. For the open part, see [taking turns](../wallets/taking-turns.md#the-points-below-a-knock).
+**Fix.** The slow device knocks again, nearer, if the other would need over 16 more lists to arrive. For the open part, an attempt, and why no knock can avoid it, see [taking turns](../wallets/taking-turns.md#the-points-below-a-knock).
 
 **Tests.** `a_device_knocks_again_if_the_others_bills_shrink` in `crates/payer/tests/decisions/turns.rs`, and its like in the SDK's `payer.test.ts`. `a_knock_that_nobody_reaches_leaves_the_allowance_spendable_with_no_bank` is expected to fail.
 

@@ -22,7 +22,7 @@ With `tallyline pay` behind such a delay, against a loop of that command, the bi
 ## The points below a knock
 
 If the quick device stops before it reaches a knock, the points in between are cancelled, and only the bank gives them back ([Y5](../bugs/R2-Y5-knock-that-is-never-reached.md)).
-That is twice what the other spent during one try, and at most half of the allowance. It is still open. These were weighed, and none was built.
+That is twice what the other spent during one try, and at most half of the allowance. It is still open. These were weighed.
 
 | Option | Why not |
 |---|---|
@@ -30,3 +30,18 @@ That is twice what the other spent during one try, and at most half of the allow
 | Do not knock while the bank is silent. | The slow device is then shut out for the whole outage, and the bank may fail just after a knock. |
 | Knock just above `known`. | The quick device has always passed that point. |
 | Knock at the limit, and have every busy wallet look there. | It adds work to every busy wallet, and the point splits the line after the next deposit. |
+
+### An attempt: a knock that lies only a little ahead
+
+The lead of a first knock was capped, and the twelve tests of turns were run.
+
+| Cap, in points | The allowance stays spendable | The slow device gets its turn |
+|---|---|---|
+| 1 | Yes | No: it is shut out at two steps to its one, and so are a note and a restore. |
+| 50 | Yes, but for 50 | In these tests, whose quick device mostly pays 1 to 7 at a time. Bills of 2,000 are to this cap what those are to a cap of 1. |
+| 1,000 | No | The same. |
+
+So a cap of 50 makes the failing test pass, and fixes nothing: it trades money that waits for its bank against a device that cannot pay at all. It was not kept. A lead that starts small and doubles only moves the loss to a later knock.
+
+No knock can do better. A busy wallet hears only the votes on its own payments, and those change only if a point that it has yet to claim is taken. That point must lie beyond all that it spends while the knock travels.
+If it stops before that point, the line is cut there, and a payment is one range. So a bill that needs both pieces has to wait for the bank. A fix needs another channel: a busy wallet that polls, or payments of several ranges.

@@ -120,6 +120,9 @@ impl<'a> Repeats<'a> {
         places: &[usize],
         counts: impl Fn(&Earlier) -> bool,
     ) -> BTreeMap<usize, (Likeness, &Earlier)> {
+        if self.strays.is_empty() {
+            return BTreeMap::new();
+        }
         let counted = |places: &Vec<usize>| {
             let mut counted =
                 Vec::from_iter(places.iter().map(|&at| &self.strays[at]).filter(|it| counts(it)));
