@@ -49,7 +49,7 @@ pub fn test() -> Result<()> {
         std::thread::sleep(Duration::from_millis(200));
     }
     // Those that are skipped use a folder whatever they are told.
-    let skipped = "storage_that_hangs no_period_leaves gives_an_error new_place is_late short_file storage_that_it_names";
+    let skipped = "storage_that_hangs no_period_leaves gives_an_error new_place is_late link_ends short_file storage_that_it_names";
     let archive = format!("archive -- cold:: --skip {}", skipped.replace(' ', " --skip "));
     for tests in ["cold", &archive] {
         let mut test = command(&format!("cargo test --workspace --test {tests}"));

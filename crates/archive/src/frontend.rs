@@ -146,7 +146,10 @@ impl Frontend {
             if matches!(error, Error::Index(_)) && error.is_damage_to_index() {
                 self.index_damaged.trigger();
             }
-            Problem::unavailable("damaged", "this archive cannot read its disk; ask another")
+            Problem::unavailable(
+                "damaged",
+                "this archive cannot read its disk or its cold storage; ask another",
+            )
         })
     }
 

@@ -88,8 +88,12 @@ async fn serve_one(link: Link, frontend: Frontend, network: std::sync::Arc<Netwo
         error = evicted => error.into(),
     };
     tracing::debug!(%error, "a client's link ended");
-    if let Hangup::Link(error) = error {
-        sender.hang_up(&error).await;
+    match error {
+        Hangup::Link(error) => sender.hang_up(&error).await,
+        Hangup::Frontend(problem) if problem.code == "damaged" => {
+            sender.hang_up(&tallyline_link::Error::Unable(problem.detail)).await;
+        }
+        _ => {}
     }
 }
 

@@ -39,7 +39,7 @@ impl Catalogues {
 
     /// A catalogue, unless it cannot be used or another key wrote it.
     pub fn read<T: DeserializeOwned>(&self, object: &Object) -> io::Result<Option<T>> {
-        Ok(self.store.read(&path_of(object), WHOLE)?.and_then(|bytes| self.decode(&bytes)))
+        self.read_sealed(&path_of(object))
     }
 
     fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Option<T> {
@@ -52,9 +52,19 @@ impl Catalogues {
     pub fn add(&self, catalogue: &impl Serialize) -> io::Result<()> {
         let last = self.list()?.pop().and_then(|it| it.name.parse::<u64>().ok());
         let name = name_of(last.map_or(0, |it| it.saturating_add(1)));
-        let bytes = postcard::to_stdvec(catalogue).map_err(io::Error::other)?;
+        self.put_sealed(&format!("{CATALOGUES}/{name}"), catalogue)
+    }
+
+    /// Stores anything else under the owner's key. Nothing here ever removes it.
+    pub fn put_sealed(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
         let tag = self.mac.clone().chain_update(&bytes).finalize().into_bytes();
-        self.put(&format!("{CATALOGUES}/{name}"), [&tag[..], &bytes].concat().into())
+        self.put(name, [&tag[..], &bytes].concat().into())
+    }
+
+    /// Something that the owner has [sealed](Self::put_sealed), though perhaps under another name.
+    pub fn read_sealed<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+        Ok(self.store.read(name, WHOLE)?.and_then(|bytes| self.decode(&bytes)))
     }
 
     /// Copies a catalogue to the folder `earlier`.

@@ -48,7 +48,7 @@ impl Hash {
     }
 
     fn object(self) -> String {
-        format!("{PIECES}/{}", hex::encode(self.0))
+        format!("{PIECES}/{self}")
     }
 
     pub(crate) fn damage(self) -> io::Error {
@@ -56,6 +56,12 @@ impl Hash {
             ErrorKind::InvalidData,
             format!("{} is damaged, missing or unreadable in cold storage", self.object()),
         )
+    }
+}
+
+impl std::fmt::Display for Hash {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str(&hex::encode(self.0))
     }
 }
 

@@ -49,6 +49,9 @@ pub enum Error {
     /// The server's [gate](crate::Gate) has refused the call.
     #[error("the server has no time for a handshake; try again later")]
     Busy,
+    /// The server cannot answer this question now.
+    #[error("{0}")]
+    Unable(String),
     /// The peer hung up, and said why.
     #[error("the peer hung up: {reason}")]
     Farewell {
@@ -70,6 +73,7 @@ impl Error {
             Self::Closed | Self::Truncated | Self::TimedOut | Self::NoSlot | Self::Busy | Self::Io(_) => {
                 Retry::Later
             }
+            Self::Unable(_) => Retry::Later,
             Self::Farewell { retry, .. } => *retry,
         }
     }

@@ -9,12 +9,14 @@
 //! ```text
 //! NETWORK-periods/pieces/HASH        never removed
 //! NETWORK-KEY/pieces/HASH            the index's files
+//! NETWORK-KEY/spares/HASH            a second copy of a period's outcomes
 //! NETWORK-KEY/catalogues/NUMBER      the newest few
 //! NETWORK-KEY/earlier/NUMBER         the last catalogue of any journal that this one does not go on from
 //! ```
 
 mod moving;
 mod restoring;
+mod spares;
 mod stock;
 
 use std::collections::BTreeSet;
@@ -166,9 +168,17 @@ impl Cold {
     }
 
     fn catalogues(&self) -> Option<Catalogues> {
+        self.sealed_for("tl/archive/1")
+    }
+
+    fn spares(&self) -> Option<Catalogues> {
+        self.sealed_for("tl/archive-spares/1")
+    }
+
+    fn sealed_for(&self, purpose: &str) -> Option<Catalogues> {
         let Place { network, key, .. } = self.place.as_ref()?;
         let store = self.periods()?.beside(format!("{network}-{}", key.public()));
-        Some(Catalogues::new(store, &key.seed(), "tl/archive/1"))
+        Some(Catalogues::new(store, &key.seed(), purpose))
     }
 
     fn stop(&self) -> Stop {

@@ -13,7 +13,7 @@ use tallyline_store::{Disk, File, Whereabouts};
 
 use super::restoring::newest_first;
 use super::stock::Stocktaker;
-use super::{Catalogue, SavedIndex, pieces_of};
+use super::{Catalogue, SavedIndex, pieces_of, spares};
 use crate::address::Address;
 use crate::background;
 use crate::disk::Checkpoint;
@@ -141,13 +141,14 @@ fn to_go_on_from(catalogues: &Catalogues, stored: &Files) -> io::Result<Catalogu
 }
 
 /// Says whether any are left.
-fn store_periods(store: &Store, journal: &TieredDisk) -> io::Result<bool> {
+fn store_periods(store: &Store, journal: &TieredDisk) -> Result<bool> {
     let mut periods = store.journal.whole_local_periods();
     periods.retain(|period| !journal.is_stored(&period.name));
     for period in periods.iter().take(PERIODS_PER_TURN) {
         let file = journal.open(&period.name)?;
         let stored =
             journal.store().store((&*file, file.len()?), &mut BTreeSet::new(), || store.cold.go_on())?;
+        spares::store(store, period, &stored)?;
         journal.note_stored(&period.name, &*file, stored)?;
     }
     Ok(periods.len() > PERIODS_PER_TURN)

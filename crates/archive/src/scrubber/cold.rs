@@ -2,7 +2,6 @@
 //!
 //! To read them all again and again would cost more than keeping them. So it reads any in which a read has failed, and otherwise a sample.
 
-use std::cell::Cell;
 use std::ops::Range;
 use std::time::Instant;
 
@@ -20,8 +19,7 @@ const REST: u32 = 10;
 /// It never returns. It waits out any outage of cold storage, so it needs a thread of its own.
 pub(crate) async fn run_on_cold(store: &Store, metrics: &Metrics, identity: &SecretKey) -> Result<()> {
     background::lower_priority();
-    let (scrubber, journal) =
-        (Scrubber { store, metrics, identity, rested: Cell::new(Instant::now()) }, &store.journal);
+    let (scrubber, journal) = (Scrubber::new(store, metrics, identity), &store.journal);
     let mut sample_at = Instant::now();
     loop {
         scrubber.rest(POLL).await;
@@ -48,6 +46,14 @@ impl Scrubber<'_> {
         for period in self.store.journal.damaged_but_stored() {
             if let Err(error) = self.store.journal.let_go(&period) {
                 tracing::error!(%error, period.name, "cannot mend the journal from cold storage");
+            }
+        }
+        let (damaged, mut spared) = (self.damage().stretches(), self.spared.borrow_mut());
+        if *spared != damaged {
+            let periods = self.store.journal.damaged_and_cold();
+            match periods.iter().try_for_each(|period| self.store.mend_from_spare(period)) {
+                Ok(()) => *spared = damaged,
+                Err(error) => tracing::error!(%error, "cannot mend the journal from a spare in cold storage"),
             }
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! Bundles, records and loss notices are nearly all of it, and the index says which belongs where. Each is fetched from another archive,
 //! checked, and written back in its place. One that nobody gives keeps the alarm raised, and all else is served.
-//! Other entries have no exact copy anywhere, and need a salvage: `salvaging` decides when.
+//! Other entries have an exact copy only in cold storage, and otherwise need a salvage: `salvaging` decides when.
 
 mod cold;
 mod fetching;
@@ -13,7 +13,7 @@ mod salvaging;
 mod tests;
 
 use std::borrow::Cow;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
@@ -49,6 +49,8 @@ struct Scrubber<'a> {
     metrics: &'a Metrics,
     identity: &'a SecretKey,
     rested: Cell<Instant>,
+    /// The damage that has had all that the spares in cold storage can give.
+    spared: RefCell<Vec<(Address, Address)>>,
 }
 
 /// An entry that belongs at `address`, in a damaged stretch that ends at `limit`.
@@ -61,7 +63,7 @@ struct Wanted {
 /// It returns only to have a journal salvaged. It reads the disk, so it needs a thread of its own.
 pub(crate) async fn run(store: &Store, metrics: &Metrics, identity: &SecretKey) -> Result<()> {
     background::lower_priority();
-    let scrubber = Scrubber { store, metrics, identity, rested: Cell::new(Instant::now()) };
+    let scrubber = Scrubber::new(store, metrics, identity);
     tokio::select! {
         never = scrubber.keep_reading() => never,
         never = scrubber.keep_reading_recent(recent::AGE) => never,
@@ -80,7 +82,7 @@ pub(crate) async fn mend_at(
     identity: &SecretKey,
     at: Address,
 ) -> Result<()> {
-    let scrubber = Scrubber { store, metrics, identity, rested: Cell::new(Instant::now()) };
+    let scrubber = Scrubber::new(store, metrics, identity);
     let began = Instant::now();
     while scrubber.after(at).is_none() {
         scrubber.finish_searches().await;
@@ -112,7 +114,11 @@ pub(crate) fn show_alarm(store: &Store, metrics: &Metrics) {
     metrics.damaged.set((!is_whole).into());
 }
 
-impl Scrubber<'_> {
+impl<'a> Scrubber<'a> {
+    fn new(store: &'a Store, metrics: &'a Metrics, identity: &'a SecretKey) -> Self {
+        Self { store, metrics, identity, rested: Cell::new(Instant::now()), spared: RefCell::default() }
+    }
+
     fn damage(&self) -> MutexGuard<'_, Damage> {
         self.store.journal.damage.lock()
     }
@@ -275,8 +281,10 @@ impl Scrubber<'_> {
         for (from, to) in stretches {
             if self.is_whole(from..to) {
                 self.store.journal.sync_mended(from..to)?;
+                self.store.journal.drop_needless_mendings((from, to))?;
                 tracing::warn!(from = from.0, to = to.0, "mended the journal; its disk wants replacing");
                 self.change_damage(|damage| damage.remove(from));
+                self.spared.take();
             }
         }
         Ok(())

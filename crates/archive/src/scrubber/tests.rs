@@ -61,8 +61,7 @@ impl Archive {
     }
 
     fn scrubber(&self) -> Scrubber<'_> {
-        let (identity, rested) = (&self.sample.validators[0], Cell::new(Instant::now()));
-        Scrubber { store: &self.store, metrics: &self.metrics, identity, rested }
+        Scrubber::new(&self.store, &self.metrics, &self.sample.validators[0])
     }
 
     /// Doing it twice undoes it.

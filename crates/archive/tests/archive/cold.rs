@@ -532,3 +532,32 @@ async fn a_journal_is_salvaged_from_the_storage_that_it_names() {
     eventually("it is salvaged", async || rig.data(0).join("salvaged-9").exists().then_some(())).await;
     assert_eq!(rig.catch_up(0).await.confirmed, moved.payments.len() as u64);
 }
+
+#[tokio::test]
+async fn a_lost_object_is_made_again_from_its_spare_and_another_archive() {
+    let (moved, [archive, _other]) = Moved::new(0).await;
+    let (rig, store, objects) = (&moved.rig, moved.periods(), moved.objects_with(&moved.payments[0]));
+    moved.lets_go_of_all().await;
+    drop(archive);
+    objects.keys().for_each(|name| store.delete(name).unwrap());
+    let _archive = rig.spawn(0);
+    let is_back = |(name, bytes): (&String, &Vec<u8>)| store.get(name).is_ok_and(|it| it == bytes);
+    eventually("it is stored again", async || objects.iter().all(is_back).then_some(())).await;
+    moved.becomes_ready().await;
+    assert_whole(rig, &moved.payments).await;
+    moved.assert_not_salvaged();
+}
+
+#[tokio::test]
+async fn a_reader_is_told_that_cold_storage_is_why_its_link_ends() {
+    let (moved, archives) = Moved::at(None, 0).await;
+    moved.lets_go_of_all().await;
+    drop(archives);
+    fs::remove_dir_all(&moved.place).unwrap();
+    let (_archive, listed) = (moved.rig.start(0).await, &moved.rig.network().file().archives[0]);
+    let link = tallyline_link::connect(&listed.address, &listed.link_key, None, wire::MAX_FRAME_BYTES).await;
+    let (mut answers, mut questions) = link.unwrap().split();
+    questions.send(&wire::ToArchive::Records(Default::default(), Default::default())).await.unwrap();
+    let said = answers.next::<wire::FromArchive>().await.unwrap_err().to_string();
+    assert!(said.contains("cold storage"), "{said}");
+}

@@ -67,7 +67,11 @@ impl Call {
     pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Fault> {
         let deadline = self.bodies_due.unwrap_or_else(|| Instant::now() + PATIENCE);
         let message = wait(&self.runtime, deadline, self.receiver.next_unless_silent(PATIENCE));
-        self.has_hung_up = matches!(message, Err(tallyline_link::Error::Closed));
+        self.has_hung_up = matches!(
+            message,
+            Err(tallyline_link::Error::Closed
+                | tallyline_link::Error::Farewell { retry: tallyline_protocol::Retry::Later, .. })
+        );
         let is_overdue = self.bodies_due.is_some_and(|due| Instant::now() >= due);
         message.map_err(|error| if is_overdue { Fault::TooSlow } else { blame(&self.peer, error) })
     }

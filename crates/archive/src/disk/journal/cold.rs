@@ -4,11 +4,14 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tallyline_cold::TieredDisk;
+use tallyline_cold::{TieredDisk, in_a_hurry};
 use tallyline_store::{DataFolder, Disk};
 
+use super::files::name;
+use super::packing::COLD_READ;
 use super::{Journal, REFILLING};
 use crate::address::Address;
+use crate::disk::Entry;
 use crate::disk::period::Shape;
 use crate::error::Result;
 
@@ -61,6 +64,42 @@ impl Journal {
     /// The damaged periods on the local disk that have a copy in cold storage.
     pub fn damaged_but_stored(&self) -> Vec<PeriodFile> {
         self.damaged_periods(|tier, name| tier.is_stored(name) && !tier.is_cold(name), usize::MAX)
+    }
+
+    /// The damaged periods that are only in cold storage.
+    pub fn damaged_and_cold(&self) -> Vec<PeriodFile> {
+        self.damaged_periods(TieredDisk::is_cold, usize::MAX)
+    }
+
+    /// Removes what was mended beside those of these periods whose stored copies read back whole again, so that they are not packed anew.
+    pub fn drop_needless_mendings(&self, stretch: (Address, Address)) -> Result<()> {
+        let Some(tier) = &self.tier else { return Ok(()) };
+        let stored = tier.stored();
+        for period in self.damaged_and_cold().iter().filter(|it| it.overlaps(stretch)) {
+            let (start, Some(file)) = (period.addresses.start.0, stored.get(&period.name)) else { continue };
+            let reads_back = || (0..file.hashes().len()).all(|at| tier.store().fetch(file, at).is_ok());
+            let has_plain = self.files.lock().has_plain(start);
+            if has_plain && in_a_hurry(COLD_READ, || true, reads_back) {
+                let mut files = self.files.lock();
+                files.packed.entry(start).and_modify(|packed| packed.has_plain = false);
+                files.open.remove(&start);
+                drop(files);
+                self.disk.remove(&name(start))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The entries of a period that no other archive could give, with their addresses.
+    pub fn own_entries(&self, period: &PeriodFile) -> Result<Vec<(Address, Vec<u8>)>> {
+        let (mut next, mut entries) = (Some(period.addresses.start), Vec::new());
+        let Some(period) = self.stretch_of(period.addresses.start.0)?.period else { return Ok(entries) };
+        while let Some(at) = next {
+            let is_own = |bytes: &Vec<u8>| !matches!(Entry::decode(bytes), Some(Entry::Bundle(_)));
+            entries.extend(period.bytes_of(at)?.filter(is_own).map(|bytes| (at, bytes)));
+            next = period.next_after(at);
+        }
+        Ok(entries)
     }
 
     /// Whether a period that is only in cold storage is known to be damaged.

@@ -238,7 +238,12 @@ impl Journal {
 
     /// Puts an entry back at the start of some damaged bytes. One that would reach beyond them is not written.
     pub fn write_back(&self, damaged: Range<Address>, entry: &Entry) -> Result<()> {
-        let (address, bytes) = (damaged.start, entry.encode());
+        self.write_back_bytes(damaged, &entry.encode())
+    }
+
+    /// The same, for an entry that is encoded.
+    pub fn write_back_bytes(&self, damaged: Range<Address>, bytes: &[u8]) -> Result<()> {
+        let address = damaged.start;
         if address.0 + (HEADER_BYTES + bytes.len()) as u64 > damaged.end.0 {
             return Ok(());
         }
@@ -246,7 +251,7 @@ impl Journal {
             self.begin_file(start)?;
         }
         let (start, _) = self.file_of(address.0)?;
-        let whole = [&header_of(address, &bytes)[..], &bytes].concat();
+        let whole = [&header_of(address, bytes)[..], bytes].concat();
         let (mut at, mut rest) = (address.0, &whole[..]);
         while !rest.is_empty() {
             let room = PAGE_BYTES - (at - start) % PAGE_BYTES;

@@ -22,7 +22,8 @@ use crate::error::Error;
 
 /// The file that is being written and the one before it stay as they are, since nearly all reads are of those.
 const PLAIN_FILES: usize = 2;
-const COLD_READ: Duration = Duration::from_secs(10);
+/// The thread that packs and mends waits no longer than this for cold storage.
+pub(super) const COLD_READ: Duration = Duration::from_secs(10);
 
 impl Journal {
     /// Packs every finished file that is whole, but for those that start at the addresses in `tried`, to which it adds those that
@@ -120,7 +121,12 @@ impl Journal {
                     _ => return Err(Unpacked::NotWhole(at.0)),
                 };
                 if is_known_whole && !matches!(plain.frame(at.0 - shape.start, at), Ok(Some(_))) {
-                    self.write_back(at..next, &entry).map_err(io::Error::other)?;
+                    let copy =
+                        || match self.stretch_of(at.0)?.period.map_or(Ok(None), |it| it.bytes_of(at))? {
+                            Some(bytes) => self.write_back_bytes(at..next, &bytes),
+                            None => self.write_back(at..next, &entry),
+                        };
+                    in_a_hurry(COLD_READ, || true, copy).map_err(io::Error::other)?;
                 }
                 at = next;
                 pause().await;

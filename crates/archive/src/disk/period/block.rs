@@ -284,6 +284,12 @@ impl Block {
         Ok(is_whole.then_some(next))
     }
 
+    /// The bytes of the entry at `address`, just as they were written, if it is whole and no record.
+    pub fn bytes_of(&self, source: &(impl Source + ?Sized), address: Address) -> io::Result<Option<Vec<u8>>> {
+        let Some((Place::Alone(offset), _)) = self.place(address) else { return Ok(None) };
+        source.frame(offset, address)
+    }
+
     /// The first entry that begins after `address`.
     pub fn next_after(&self, address: Address) -> Option<Address> {
         self.places.get(self.places.partition_point(|&(at, _)| at <= address)).map(|&(at, _)| at)

@@ -197,6 +197,12 @@ impl Period {
         self.block(self.shape.block_of(address))?.map_or(Ok(None), |block| block.end_of(&*self.file, address))
     }
 
+    /// See [`Block::bytes_of`]. An entry of an earlier format would not encode to the same.
+    pub fn bytes_of(&self, address: Address) -> io::Result<Option<Vec<u8>>> {
+        self.block(self.shape.block_of(address))?
+            .map_or(Ok(None), |block| block.bytes_of(&*self.file, address))
+    }
+
     /// The next address at which an entry may begin, as far as this period goes.
     pub fn next_after(&self, address: Address) -> Option<Address> {
         let number = self.shape.block_of(address);
