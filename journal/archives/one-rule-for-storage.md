@@ -47,3 +47,15 @@ The fourth row is the one place where a bad backup is still worse than none: eve
 
 An archive could not tell a backup from a restart, and [guesses had stopped sound archives](../bugs/N12-archive-restarts-beside-a-dead-one.md). A file in the journal now holds its own inode and time of birth, which no copy keeps. A copy is treated like an empty disk.
 A snapshot of the whole disk still passes, and so does a backup that is copied over the very files. Refusing evidence whenever any archive is uncopied would cover those, but would bring back that older bug.
+
+## Not fixed: the same entry rots at a majority of the archives
+
+History is lost if that happens after the validators have pruned, and a validator whose disk is full prunes before the archives' second reading. These options were worked out from the code, and none was built.
+
+| Option | Why not |
+|---|---|
+| An archive's word waits for its second reading | The word would be 10 to 20 minutes old. A full validator signs nothing until it can prune, so a burst that fills disks would stop payments for that long. |
+| Read each entry back from the disk before the word | It sees only what was written wrongly, and only helps if that hits one entry at most archives. It doubles the disk's traffic, and could not be timed at the peak. |
+| Prune only when every archive has the entry | One dead archive would fill every validator's disk. |
+
+No number of copies covers rot in all of them. What has changed is that an archive with known damage is no longer ready, so no operator replaces another's disk on its word.

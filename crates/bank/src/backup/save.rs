@@ -34,6 +34,8 @@ struct Saver {
     caller: oneshot::Sender<()>,
     /// Why the backup lacks a part, or names a piece that cannot be used.
     damage: Option<io::Error>,
+    /// The pieces that it names only because the last backup did.
+    doubtful: BTreeSet<Hash>,
 }
 
 /// It fails with [`Error::DamagedBooks`] if a file of the books cannot be fetched, and the journal can give it again.
@@ -61,7 +63,8 @@ pub async fn back_up(bank: &Bank, backups: Arc<Catalogues>, config: Config, shel
     let (journal, (caller, _waiting)) = (bank.journal().await?, oneshot::channel());
     aside(move || {
         let is_restoring = folders(&config).iter().any(|it| is_cold(it));
-        let mut saver = Saver { present, is_restoring, backups, caller, damage: None };
+        let mut saver =
+            Saver { present, is_restoring, backups, caller, damage: None, doubtful: BTreeSet::new() };
         saver.check_some(&last)?;
         let mut catalogue = Catalogue { end, ..Catalogue::default() };
         for (((disk, files), stored), last) in
@@ -77,21 +80,24 @@ pub async fn back_up(bank: &Bank, backups: Arc<Catalogues>, config: Config, shel
             Ok(files) if !files.is_empty() => files,
             stored => {
                 saver.damage = stored.err().or(saver.damage.take());
+                saver.doubtful.extend(last.statements.values().flat_map(ColdFile::hashes));
                 last.statements
             }
         };
         saver.backups.add(&catalogue)?;
         remember(&last_catalogue(&config), &catalogue)?;
-        // A backup that lacks a part takes no other's place.
-        saver.damage.map_or(Ok(()), Err)?;
         let mut named = catalogue.hashes();
         for folder in folders(&config) {
             named.extend(listed(&folder)?.values().flat_map(ColdFile::hashes));
         }
+        // An old backup that does without a doubtful piece may be the only whole one.
         let supersedes = |old: &Catalogue| {
-            is_of(&journal, old) && (old.statements.is_empty() || !catalogue.statements.is_empty())
+            is_of(&journal, old)
+                && (old.statements.is_empty() || !catalogue.statements.is_empty())
+                && saver.doubtful.is_subset(&old.hashes())
         };
-        Ok(saver.backups.keep_newest(KEPT, named, Catalogue::hashes, supersedes)?)
+        saver.backups.keep_newest(KEPT, named, Catalogue::hashes, supersedes)?;
+        saver.damage.map_or(Ok(()), |error| Err(error.into()))
     })
     .await
 }
@@ -171,6 +177,7 @@ impl Saver {
             // The bank cannot read the file either, as when it has yet to fetch it. The stored pieces may be all that is left.
             (Err(error), Some(last)) if error.kind() == io::ErrorKind::InvalidData => {
                 self.damage = Some(error);
+                self.doubtful.extend(last.hashes());
                 Ok(last.clone())
             }
             (stored, _) => stored,
