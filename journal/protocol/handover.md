@@ -41,7 +41,7 @@ A seat that has lost both disks, forgiving a key that lied, and changing the num
 
 - The old holder knows the salt, and could aim accounts at one shard of the newcomer's table.
 - The newcomer trusts the inherited table. A false one makes the seat a liar, which the seat already was. Evidence from that has an old key in it, or is of a later round, and so does not name the newcomer.
-  We did not prove that for a log whose checkpoint is crafted to replay differently from two starting points, which might make a newcomer follow its own no with a yes.
+  A log could be crafted to replay differently at two starts, and so make a newcomer follow its own no with a yes. [That is fixed](../bugs/R3-crafted-log-replays-two-ways.md).
 - Archives and readers keep one piece of evidence of each kind for a seat, whoever held it.
 - The witness had no copy of the signatures, [and now has](../bugs/R3-newcomers-lost-disk.md).
 

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use crate::error::Error;
 use crate::frontend::{Frontend, Pool};
+use crate::newest_seals::newest_vote;
 use crate::query::missed::Receipts;
 use crate::store::{NewestUnknown, Store};
 use crate::writer::Stall;
@@ -114,6 +115,9 @@ async fn converse(
 
 async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Answers<'_>) -> Result<(), Hangup> {
     let answer = match request {
+        _ if let Some(validator) = request.asks_for_vote_of() => FromArchive::NewestVote(
+            frontend.read(Pool::Status, |held| newest_vote(held, validator)).await?.held().map(Box::new),
+        ),
         ToArchive::NewestSeal(validator) => {
             FromArchive::NewestSeal(frontend.store.newest_seal(validator)?.map(Box::new))
         }

@@ -50,19 +50,31 @@ impl RollCall {
 
     /// Whether a read that begins after this returns sees every payment that was confirmed before it was called.
     pub async fn catch_up(&self, store: &Store, patience: Duration) -> bool {
+        let needed = logs_that_see_all(self.quorum);
+        self.catch_up_until(store, |level| level.len() >= needed, patience).await.is_some()
+    }
+
+    /// Waits until the logs with which the archive is level are `enough`, and returns the other logs.
+    pub async fn catch_up_until(
+        &self,
+        store: &Store,
+        enough: impl Fn(ValidatorSet) -> bool,
+        patience: Duration,
+    ) -> Option<ValidatorSet> {
         let held = || store.summary.read().validators.iter().map(|log| log.next()).collect();
-        self.hold_logs(logs_that_see_all(self.quorum), held, patience).await.is_some()
+        self.hold_logs(enough, held, patience).await
     }
 
     /// Waits until the archive's [open payments](crate::undecided) are level with a whole quorum of the logs, and returns the other logs.
     pub async fn catch_up_with_a_quorum(&self, store: &Store, patience: Duration) -> Option<ValidatorSet> {
-        self.hold_logs(self.quorum.size(), || store.open_payments.lock().next.clone(), patience).await
+        let is_a_quorum = |level: ValidatorSet| level.len() >= self.quorum.size();
+        self.hold_logs(is_a_quorum, || store.open_payments.lock().next.clone(), patience).await
     }
 
     /// `held` says how far each log is held. Returns the logs that are not level.
     async fn hold_logs(
         &self,
-        needed: usize,
+        enough: impl Fn(ValidatorSet) -> bool,
         held: impl Fn() -> Vec<Sequence>,
         patience: Duration,
     ) -> Option<ValidatorSet> {
@@ -71,18 +83,22 @@ impl RollCall {
         let mut ends = vec![None; self.quorum.validators()];
         while began.elapsed() < patience {
             sleep(POLL).await;
-            let (calls, mut level, mut away) = (self.calls.lock().clone(), ValidatorSet::default(), 0);
+            let (calls, mut level, mut away) =
+                (self.calls.lock().clone(), ValidatorSet::default(), ValidatorSet::default());
             for (((call, end), next), index) in calls.iter().zip(&mut ends).zip(held()).zip(0..) {
                 if call.questions >= question {
                     *end = end.or(call.end);
-                    away += usize::from(end.is_none());
+                    if end.is_none() {
+                        away.insert(ValidatorIndex(index));
+                    }
                     if end.is_some_and(|end| end <= next) {
                         level.insert(ValidatorIndex(index));
                     }
                 }
             }
-            if level.len() >= needed || ends.len() - away < needed {
-                return (level.len() >= needed).then(|| ValidatorSet::all(self.quorum) - level);
+            let all = ValidatorSet::all(self.quorum);
+            if enough(level) || !enough(all - away) {
+                return enough(level).then(|| all - level);
             }
         }
         None

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use tallyline_api::archive::{KeyPrefix, NamedAccounts, Undecided};
-use tallyline_protocol::{Account, BankIndex, Choice, Kind, Payment, Sequence, ValidatorSet, random};
+use tallyline_protocol::{Account, BankIndex, Choice, Kind, Payment, Sequence, Tally, ValidatorSet, random};
 
 use crate::address::{Address, Bitmap, Location, without};
 use crate::error::Result;
@@ -204,9 +204,14 @@ impl QueryContext<'_> {
     /// Whether some round has a quorum, with a yes from each `unheld` log that shows no no, and a hidden one from each liar.
     fn may_be_final(&mut self, location: Location, unheld: ValidatorSet) -> Result<bool> {
         let Some(known) = self.find_at(location)? else { return Ok(false) };
-        Ok(known.tally.counts().any(|count| {
-            let [yes, no] = [Choice::Yes, Choice::No].map(|it| known.tally.voters(count.round, it));
-            confirms(self.quorum, (yes | (unheld - no)).len() + self.quorum.byzantine())
-        }))
+        Ok(most_yeses(&known.tally, unheld)
+            .is_some_and(|it| confirms(self.quorum, it + self.quorum.byzantine())))
     }
+}
+
+/// The most yeses that any of its rounds may have in the logs, if the `unheld` ones are not known.
+pub(crate) fn most_yeses(tally: &Tally, unheld: ValidatorSet) -> Option<usize> {
+    let in_round =
+        |round| (tally.voters(round, Choice::Yes) | (unheld - tally.voters(round, Choice::No))).len();
+    tally.counts().map(|count| in_round(count.round)).max()
 }

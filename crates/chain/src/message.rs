@@ -103,8 +103,8 @@ pub struct WitnessStatus {
     pub clock: Timestamp,
     /// Whether its disk is nearly full.
     pub short_of_room: bool,
-    /// Whether it has saved a running validator's entry since it started, and has run without a break since then. If so, its disk has
-    /// not gone back.
+    /// Whether it has saved a running validator's entry since it started, has run without a break since then, and has not been shown a
+    /// seal that it lacks. If so, its disk has not gone back.
     pub is_current: bool,
 }
 

@@ -67,7 +67,9 @@ pub enum DraftError {
         "a bank's new key replaces its newest, of term {newest}, and has a term above {highest}, by at most {MAX_STEP}"
     )]
     BankTerm { newest: Term, highest: Term },
-    #[error("that is the only archive; add another first")]
+    #[error(
+        "that is the only archive, but for any whose removal this validator has signed; add another first"
+    )]
     LastArchive,
     #[error(
         "the record of what this validator has signed is damaged, and neither its disk nor its witness's has a whole copy; \
@@ -160,7 +162,16 @@ impl Drafts {
             }
             Subject::Node { role, .. } => match network.role_of(&draft.key) {
                 Some(NodeRole::Archive) if draft.suspended => {
-                    require(network.file().archives.len() > 1, DraftError::LastArchive)
+                    // A removal that it has signed may be published yet.
+                    let may_go = |key| {
+                        let is_open = |own: &Amendment| own.version > network.version_of(own.topic());
+                        let removes = |own: &Amendment| own.topic() == Topic::Node(key) && own.suspended;
+                        key == draft.key || self.signed.iter().any(|own| removes(own) && is_open(own))
+                    };
+                    require(
+                        !network.file().archives.iter().all(|it| may_go(it.link_key)),
+                        DraftError::LastArchive,
+                    )
                 }
                 Some(listed) => require(listed == role, DraftError::RepeatedKey),
                 None => require_new(draft.key),

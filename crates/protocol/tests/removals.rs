@@ -89,3 +89,18 @@ fn a_pass_that_counts_no_removals_holds_until_the_first() {
         assert!(pass.compare_removals(&network).is_lt(), "{micros}");
     }
 }
+
+#[test]
+fn removals_that_are_signed_together_leave_an_archive() {
+    let sample = Sample::new(1, 6).with_archives(3);
+    let mut drafts = Drafts::default();
+    let mut sign = |archive, version, http| {
+        drafts.record(&sample.network, &sample.relisting(archive, version, http).amendment)
+    };
+    assert_eq!(
+        [0, 1, 2].map(|archive| sign(archive, 1, None)),
+        [Ok(()), Ok(()), Err(DraftError::LastArchive)]
+    );
+    // A later draft takes one of the removals back.
+    assert_eq!([sign(0, 16, URL), sign(2, 1, None)], [Ok(()), Ok(())]);
+}

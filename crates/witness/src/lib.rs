@@ -7,6 +7,7 @@
 mod acceptor;
 mod config;
 mod handover;
+mod lookout;
 mod readiness;
 mod requests;
 mod server;

@@ -6,14 +6,16 @@ use std::time::Duration;
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES, Scrubber};
 use tallyline_link::{AccessList, Listener, Sender};
-use tallyline_protocol::{Network, ValidatorIndex};
+use tallyline_protocol::{Network, Sequence, ValidatorIndex};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Pulse, Shutdown, http, load_network};
 use tallyline_store::{DataFolder, Disk, Options, RealDisk};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::acceptor::Acceptor;
 use crate::config::Config;
+use crate::lookout::watch_archives;
 use crate::readiness::Readiness;
 use crate::requests::Requests;
 use crate::witness::{Session, Witness};
@@ -79,6 +81,7 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
         ),
         witness,
         pulse: Pulse::start()?,
+        signed: watch::Sender::default(),
         pruning: JoinSet::new(),
         next_sequence: monitor
             .gauge("witness_next_sequence", "The sequence number after the newest seal held"),
@@ -96,6 +99,7 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
     let mut watching = JoinSet::new();
     watching.spawn(server.readiness.clone().watch_disk());
     tokio::select! {
+        never = watch_archives(amendments.clone(), index, server.next_sequence.clone(), server.signed.clone()) => match never {},
         never = learn_while_alone(amendments, server.connected.clone()) => match never {},
         failure = watch_files(scrubber) => failure,
         failure = server.serve() => failure,
@@ -139,6 +143,8 @@ struct Server {
     acceptor: Acceptor,
     witness: Witness,
     pulse: Pulse,
+    /// The highest of the validator's seals that an archive has shown.
+    signed: watch::Sender<Option<Sequence>>,
     pruning: JoinSet<Result<(), tallyline_chain::Error>>,
     next_sequence: Gauge,
     connected: Gauge,
@@ -178,6 +184,9 @@ impl Server {
             let (now, was_interrupted) = self.pulse.take();
             if was_interrupted {
                 self.witness.handle_interruption();
+            }
+            if let Some(sequence) = self.signed.send_replace(None) {
+                self.witness.handle_signed(sequence);
             }
             // This blocks on the disk. The next requests are read by a task of their own meanwhile.
             self.readiness.handle_request();

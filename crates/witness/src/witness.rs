@@ -52,6 +52,14 @@ impl Witness {
         (self.is_current, self.stale_before) = (false, Sequence(self.chain.extent().next.0 + MAX_UNSIGNED));
     }
 
+    /// An archive has a genuine seal with this number, by the validator's newest key. The witness in use holds every seal before it
+    /// is signed. So if this one lacks it, the validator has gone on with another.
+    pub fn handle_signed(&mut self, sequence: Sequence) {
+        if sequence >= self.chain.extent().next {
+            self.handle_interruption();
+        }
+    }
+
     /// The copy of the log.
     pub fn chain(&self) -> &Chain {
         &self.chain

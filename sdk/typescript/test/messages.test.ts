@@ -180,6 +180,12 @@ const types: Record<string, Codec<unknown>> = {
     },
     FirstHeld: { first: list(optional(u64)) },
     Deaths: { ...batch, proofs: list(DeathProof) },
+    Confirmed: {},
+    Parcels: {},
+    VeiledReceipts: {},
+    Branches: {},
+    End: {},
+    NewestVote: { newest: optional(struct({ bundle: hash, vote: Vote })) },
   }),
 };
 

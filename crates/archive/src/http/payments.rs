@@ -7,13 +7,14 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use parking_lot::Mutex;
 use serde::Serialize;
 use tallyline_api::archive::{
     Endorsed, GivenProof, History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, StatusQuery,
     VeiledStatus, VoteEntry, Votes, WaitQuery,
 };
 use tallyline_api::text::Base64;
-use tallyline_protocol::{Fate, Payment, ProofFile, Reference, Retry, Viewer, wire};
+use tallyline_protocol::{Fate, Payment, ProofFile, Reference, Retry, ValidatorSet, Viewer, wire};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::doors::Visitor;
 use tallyline_service::{Clock, Problem, SystemClock};
@@ -25,6 +26,8 @@ use crate::error::Result;
 use crate::frontend::{FRESH_WAIT, Frontend, Pool};
 use crate::known_payment::{Judgement, KnownPayment};
 use crate::query::QueryContext;
+use crate::tally::confirms;
+use crate::undecided::most_yeses;
 use crate::writer::Input;
 
 const OCTET_STREAM: &str = "application/octet-stream";
@@ -397,6 +400,7 @@ async fn proof(
     build: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<Answer<GivenProof>>,
 ) -> Answer<Response> {
     visitor.require_a_pass()?;
+    let (began, pending) = (Instant::now(), Mutex::new(None));
     let read = |context: &mut QueryContext, known: &KnownPayment, judged: &Judgement| {
         let (state, is_wanted) = (judged.fate, judged.fate == wanted);
         if !visitor.0.sees(&known.payment.terms) || (is_wanted && !may_have_proof(visitor, known, judged)) {
@@ -405,12 +409,37 @@ async fn proof(
         if is_wanted {
             return build(context, known, judged);
         }
+        *pending.lock() = (wanted == Fate::Confirmed && !state.is_final()).then(|| known.tally.clone());
         let retry = if state.is_final() { Retry::No } else { Retry::Later };
         let detail = format!("the payment is {state:?}").to_lowercase();
         Ok(Err(Problem::new(StatusCode::NOT_FOUND, otherwise, retry, detail).with("state", state)))
     };
-    let look = async || find_held(frontend, Pool::Proofs, id, check, read).await?;
-    let given = frontend.deny_only_when_fresh(look().await, look()).await?;
+    let look = async || {
+        *pending.lock() = None;
+        find_held(frontend, Pool::Proofs, id, check, read).await?
+    };
+    let mut given = frontend.deny_only_when_fresh(look().await, look()).await;
+    // Those few logs show that a payment exists. Its receipt is denied only once the unheld ones cannot complete it.
+    let quorum = frontend.store.network.quorum();
+    let mut unheld = Some(ValidatorSet::all(quorum));
+    while given.as_ref().is_err_and(|it| it.status == 404)
+        && let Some(tally) = { pending.lock().clone() }
+    {
+        let Some(before) = unheld else {
+            let detail =
+                "this archive has no receipt, but logs that it is not level with may have the missing votes";
+            return Err(Problem::unavailable("catching_up", detail));
+        };
+        let decides = |level| !most_yeses(&tally, before - level).is_some_and(|it| confirms(quorum, it));
+        if decides(ValidatorSet::default()) {
+            break;
+        }
+        let patience = FRESH_WAIT.saturating_sub(began.elapsed());
+        unheld =
+            frontend.roll_call.catch_up_until(&frontend.store, decides, patience).await.map(|it| it & before);
+        given = look().await;
+    }
+    let given = given?;
     Ok(if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) {
         ([(CONTENT_TYPE, OCTET_STREAM)], given.proof.0).into_response()
     } else {

@@ -35,6 +35,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use foldhash::HashMap;
+pub(crate) use receipts::with_bundles;
 pub(crate) use recover::Sizes;
 pub(crate) use salvage::{Remainder, Stall};
 use tallyline_protocol::{

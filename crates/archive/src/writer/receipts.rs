@@ -22,7 +22,7 @@ use crate::known_payment::Origin;
 use crate::query::QueryContext;
 
 /// Each vote, with the bundle that it was cast on. `None` if a path is impossible.
-pub(super) fn with_bundles(votes: &Endorsement, id: &PaymentId) -> Option<Vec<(BundleRoot, Vote)>> {
+pub(crate) fn with_bundles(votes: &Endorsement, id: &PaymentId) -> Option<Vec<(BundleRoot, Vote)>> {
     let mut all = Vec::new();
     for Part { place, votes } in &votes.parts {
         let root = place.bundle(id).ok()?;

@@ -174,6 +174,24 @@ async fn an_archive_that_has_just_been_cut_off_denies_no_payment() {
     rig.get::<PaymentStatus>(&format!("/v1/payments/{pending}")).await.unwrap();
 }
 
+/// The links that it has stay up, but it cannot ask two validators where their logs end.
+#[tokio::test]
+async fn no_receipt_is_denied_that_the_logs_out_of_reach_could_complete() {
+    let rig = Rig::new().await;
+    let (_archive, [short, close]) = (rig.start(0).await, [0, 1].map(|offset| rig.payment(0, 1, offset, 1)));
+    rig.stamp(&[short], 0..2, &[]);
+    rig.stamp(&[close], 0..3, &[]);
+    rig.has_every_log().await;
+    rig.catch_up(0).await;
+    let [short, close] = [short, close].map(|it| format!("/v1/payments/{}/receipt", rig.id(&it)));
+    let is_denied = async |path| (rig.problem(path).await.code == "not_confirmed").then_some(());
+    eventually("it denies", async || is_denied(&close).await).await;
+
+    rig.committee.logs[4..].iter().for_each(|log| log.go_away());
+    eventually("it denies what they cannot complete", async || is_denied(&short).await).await;
+    assert_eq!(rig.problem(&close).await.code, "catching_up");
+}
+
 /// Its disk may be from before its removal, and then nobody would copy the receipt.
 #[tokio::test]
 async fn no_receipt_is_acknowledged_before_enough_validators_have_given_their_amendments() {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+use reqwest::Url;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallyline_protocol::{
@@ -169,6 +170,13 @@ pub struct PublicPart {
 }
 
 impl PublicPart {
+    /// Reads a part whose addresses are to be published.
+    pub fn load(path: &Path) -> Result<Self> {
+        let part: Self = config::load(path)?;
+        part.check_addresses().with_context(|| path.display().to_string())?;
+        Ok(part)
+    }
+
     /// The member's name. With a second validator or archive it would have a second vote, and with a control character
     /// it could redraw the screen on which the others check that.
     fn member(&self) -> Result<&str> {
@@ -186,6 +194,31 @@ impl PublicPart {
         ensure!(names.next().is_none(), "its entries have different names");
         ensure!(!name.contains(char::is_control), "its name has a control character");
         Ok(name)
+    }
+
+    /// Refuses an address that nobody could dial.
+    fn check_addresses(&self) -> Result<()> {
+        let Self { validators, banks, gateways, archives, delivery, .. } = self;
+        let services = || gateways.iter().chain(archives);
+        let parse = |text: &str| Url::parse(text).ok().filter(|_| !text.contains(char::is_whitespace));
+        for address in validators.iter().map(|it| &it.address).chain(services().map(|it| &it.address)) {
+            let url = parse(&format!("tcp://{address}")).filter(|_| !address.contains(['/', '@', '?', '#']));
+            ensure!(
+                url.is_some_and(|it| it.has_host() && it.port() > Some(0)),
+                "the `address` {address:?} is not a host and a port, such as node.example:7000"
+            );
+        }
+        let urls = (validators.iter().flat_map(|it| &it.http))
+            .chain(banks.iter().flat_map(|it| &it.http))
+            .chain(services().map(|it| &it.http))
+            .chain(delivery.iter().map(|it| &it.http));
+        for url in urls {
+            ensure!(
+                parse(url).is_some_and(|it| ["http", "https"].contains(&it.scheme())),
+                "the `http` {url:?} is not a URL, such as https://node.example:8000"
+            );
+        }
+        Ok(())
     }
 }
 
@@ -257,7 +290,7 @@ fn outflow(args: &Assemble, founders: &[BankInfo]) -> Result<Option<Outflow>> {
 fn join(paths: &[PathBuf]) -> Result<PublicPart> {
     let (mut all, mut names) = (PublicPart::default(), BTreeSet::new());
     for path in paths {
-        let part: PublicPart = config::load(path)?;
+        let part = PublicPart::load(path)?;
         let name = part.member().with_context(|| path.display().to_string())?;
         ensure!(names.insert(name.to_owned()), "the member {name:?} appears more than once");
         all.validators.extend(part.validators);
@@ -325,6 +358,8 @@ pub fn show(path: &Path, json: bool) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use tallyline_protocol::sample::archive_at;
+
     use super::*;
 
     #[test]
@@ -339,6 +374,25 @@ mod tests {
             ("ERU", None),
         ] {
             assert_eq!([decimals(code, None), decimals(code, Some(4))], [listed, Some(4)], "{code}");
+        }
+    }
+
+    #[test]
+    fn a_part_is_refused_unless_its_addresses_can_be_dialled() {
+        let is_taken = |address: &str, http: &str| {
+            let archive = ServiceInfo { address: address.to_owned(), ..archive_at(http.to_owned()) };
+            PublicPart { archives: vec![archive], ..PublicPart::default() }.check_addresses().is_ok()
+        };
+        for address in ["a.example:80", "10.0.0.1:7000", "[::1]:7000"] {
+            assert!(is_taken(address, "https://a.example/"), "{address}");
+        }
+        for address in
+            ["", "any text", "a.example", "a.example:0", "a.example:70000", ":7000", "tcp://a:1", "::1:7000"]
+        {
+            assert!(!is_taken(address, "https://a.example"), "{address}");
+        }
+        for http in ["", "any text", "a.example:8000", "ftp://a.example", "https://a.example "] {
+            assert!(!is_taken("a.example:7000", http), "{http}");
         }
     }
 }

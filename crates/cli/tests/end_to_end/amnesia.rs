@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use tallyline_chain::{EntryHash, Extent, MAX_UNSIGNED, ToWitness};
+use tallyline_api::archive::Proof;
+use tallyline_api::text::Base64;
+use tallyline_chain::{EntryHash, Extent, FromWitness, MAX_UNSIGNED, ToWitness};
 use tallyline_devnet::Role::{Archive, Gateway, Validator, Witness};
 use tallyline_devnet::{Node, Probe, Role};
 use tallyline_link::Listener;
@@ -17,6 +19,8 @@ use crate::amending::enact;
 use crate::program::{TALLYLINE, eventually};
 use crate::rekeying::publish_new_key;
 use crate::rig::Rig;
+
+const BINARY: &str = "application/octet-stream";
 
 fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
@@ -437,6 +441,10 @@ fn after_a_pause_the_operators_word_counts_but_not_one_from_before_it() {
 /// A paused witness stands for a snapshot of its memory. Copies of validator 0 and its witness play the time after that, and vote.
 /// Then they and the archives are stopped.
 fn vote_from_copies(rig: &mut Rig) {
+    vote_from_copies_while(rig, |_| {});
+}
+
+fn vote_from_copies_while(rig: &mut Rig, meanwhile: impl FnOnce(&Rig)) {
     let [link, http] = [0, 1].map(|it| format!("127.0.0.1:{}", rig.node(Validator.node(it)).spare_port));
     let later = [Witness, Validator].map(|role| {
         let first = rig.node(role.node(0)).clone();
@@ -457,6 +465,7 @@ fn vote_from_copies(rig: &mut Rig) {
         node.id
     });
     vote_into_the_archives(rig, 3);
+    meanwhile(rig);
     later.into_iter().for_each(|id| rig.processes.kill(id).unwrap());
     rig.kill(Archive, 0..3);
 }
@@ -498,6 +507,78 @@ fn a_witness_that_is_put_back_with_its_memory_vouches_for_nothing() {
     rig.processes.resume(Witness.node(0)).unwrap();
     rig.restart(Validator, 0..1);
     assert_only_the_last_archive_ends_the_wait(rig);
+}
+
+/// The validator goes on with another witness, and is then put back with its old settings.
+#[test]
+fn a_witness_that_was_left_running_does_not_vouch_for_a_backup() {
+    let mut rig = without_gateways();
+    rig.stamp_at(0..6, rig.payment(10, 1));
+    rig.kill(Validator, 0..1);
+    vote_from_copies_while(&mut rig, |rig| {
+        eventually("the old witness learns of it", || (!is_current(rig)?).then_some(()));
+    });
+    rig.restart(Validator, 0..1);
+    assert_only_the_last_archive_ends_the_wait(rig);
+}
+
+/// What validator 0's witness says of itself.
+fn is_current(rig: &Rig) -> Option<bool> {
+    let [own, its] = [Validator, Witness].map(|role| rig.devnet.keys(role.node(0)).unwrap().link);
+    let (address, its) = (rig.node(Witness.node(0)).listen.to_string(), its.public());
+    rig.runtime.block_on(async {
+        let link = tallyline_link::connect(&address, &its, Some(&own), wire::MAX_FRAME_BYTES);
+        let (mut receiver, mut sender) = link.await.ok()?.split();
+        sender
+            .send(&ToWitness::Hello { network: rig.devnet.network().id(), next: Sequence(0) })
+            .await
+            .ok()?;
+        let FromWitness::Holds { status, .. } = receiver.next().await.ok()? else { return None };
+        Some(status.is_current)
+    })
+}
+
+/// The archives have no seal of validator 0 that is newer than its disks, but one is handed a receipt with a newer vote.
+#[test]
+fn a_vote_in_a_receipt_stops_a_validator_whose_disks_both_went_back() {
+    let mut rig = without_gateways();
+    rig.kill(Role::Delivery, 0..rig.devnet.plan().delivery);
+    rig.kill(Archive, 0..3);
+    let mut receipt = None;
+    roll_back(&mut rig, |rig| {
+        rig.restart(Gateway, 0..1);
+        rig.kill(Validator, 5..6);
+        let (payment, url) = (rig.payment(0, 10), format!("{}/v1/payments", rig.node(Gateway.node(0)).http));
+        let pay = async || {
+            let request = rig.http().post(&url).header("content-type", BINARY).header("accept", BINARY);
+            request
+                .body(wire::encode(&payment))
+                .send()
+                .await
+                .ok()?
+                .error_for_status()
+                .ok()?
+                .bytes()
+                .await
+                .ok()
+        };
+        receipt = Some(eventually("it is confirmed", || rig.runtime.block_on(pay())));
+        rig.kill(Gateway, 0..1);
+    });
+    assert_waits(&rig);
+    rig.processes.pause(Validator.node(0)).unwrap();
+    rig.restart(Validator, 5..6);
+    rig.restart(Archive, 0..3);
+    let (url, body) = (
+        format!("{}/v1/receipts", rig.node(Archive.node(0)).http),
+        Proof { proof: Base64(receipt.unwrap()) },
+    );
+    eventually("the archive takes it", || {
+        rig.runtime
+            .block_on(async { rig.http().post(&url).json(&body).send().await.ok()?.error_for_status().ok() })
+    });
+    rig.processes.resume(Validator.node(0)).unwrap();
+    assert_stops_for_good(&mut rig);
 }
 
 /// Such a validator knows no other answer, and the archive cannot catch up until the validators run.

@@ -183,6 +183,12 @@ fn the_check_names_each_mistake() {
         ("validator.key", read("north/bank.key"), "no validator in the network file"),
         ("witness.key", read("south/witness.key"), "`witness.link_key` is not"),
         ("gateway.key", read("north/archive.key"), "no gateway in the network file"),
+        ("bank.toml", format!("opening_orders = \"none.jsonl\"\n{}", read("north/bank.toml")), "none.jsonl"),
+        (
+            "bank.toml",
+            read("north/bank.toml") + "[http.tls]\ncertificate = \"bank.toml\"\nkey = \"bank.key\"\n",
+            "not a PEM certificate",
+        ),
         ("archive.key", read("north/gateway.key"), "no archive in the network file"),
         ("bank.key", read("north/validator.key"), "no bank in the network file"),
         ("gateway.key", read("south/gateway.key"), "the key of south"),

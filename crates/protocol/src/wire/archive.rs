@@ -16,6 +16,7 @@ use crate::seal::{Record, Seal};
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
 use crate::validator_set::MAX_VALIDATORS;
 use crate::veiled_receipt::VeiledReceipt;
+use crate::vote::Vote;
 
 /// The most payments that one [`ToArchive::Receipts`] may name.
 pub const MAX_RECEIPT_REQUESTS: usize = 1024;
@@ -29,8 +30,7 @@ const MAX_BODIES: usize = 8192;
 /// From a starting validator, a reader, an auditor, a delivery node or another archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToArchive {
-    /// Asks for the newest seal that the archive holds of this validator. One that may have lost newer seals with its disk
-    /// answers with [`FromArchive::Heads`], if it has been asked for [`Self::Heads`] on this link.
+    /// Asks for the newest seal that the archive holds of this validator, or is a [`Self::newest_vote`].
     NewestSeal(ValidatorIndex),
     /// Asks for the newest seal of every validator.
     Heads,
@@ -61,6 +61,25 @@ pub enum ToArchive {
     Branches(ValidatorIndex, String),
     /// Asks for one [`FromArchive::End`].
     End,
+}
+
+/// No validator's index has this bit.
+const ASKS_FOR_VOTE: u16 = 1 << 15;
+
+impl ToArchive {
+    /// Asks for one [`FromArchive::NewestVote`]. It is spelled as a question about an unknown validator's seal, since an archive of an earlier
+    /// release answers that. A new kind of question would make it hang up, which cannot be told from a failure.
+    pub fn newest_vote(validator: ValidatorIndex) -> Self {
+        Self::NewestSeal(ValidatorIndex(validator.0 | ASKS_FOR_VOTE))
+    }
+
+    /// Whose vote it asks for, if this is a [`Self::newest_vote`].
+    pub fn asks_for_vote_of(&self) -> Option<ValidatorIndex> {
+        match self {
+            Self::NewestSeal(index) => index.0.checked_sub(ASKS_FOR_VOTE).map(ValidatorIndex),
+            _ => None,
+        }
+    }
 }
 
 /// From an archive, which may lie.
@@ -126,4 +145,6 @@ pub enum FromArchive {
     },
     /// The cursor at which its journal ends now. Pages of [`Self::Imported`] that reach it have given all that the archive holds now.
     End(String),
+    /// The newest of a validator's votes that came in a receipt and that the archive's copy of its log has yet to reach, with its bundle.
+    NewestVote(Option<Box<(BundleRoot, Vote)>>),
 }

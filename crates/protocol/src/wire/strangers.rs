@@ -37,6 +37,7 @@ impl FromArchive {
                 bodies.iter().filter_map(|body| body.veiled(network)).collect(),
             )),
             Self::NewestSeal(_)
+            | Self::NewestVote(_)
             | Self::Heads(_)
             | Self::Records(_)
             | Self::Lost(_)

@@ -184,6 +184,7 @@ fn messages() {
             ToArchive::Imported("1f-400".to_owned()),
             ToArchive::FirstHeld(vec![Sequence(0), Sequence(300)]),
             ToArchive::Deaths(bundle.ids().to_vec()),
+            ToArchive::newest_vote(ValidatorIndex(3)),
         ]),
         cases(&[
             FromArchive::NewestSeal(Some(Box::new(record.seal))),
@@ -203,6 +204,13 @@ fn messages() {
             FromArchive::Deaths(
                 DeathBatch(batch(&bundle, Choice::No)),
                 vec![SAMPLE.death(&bundle, 1, Round(1))],
+            ),
+            FromArchive::NewestVote(
+                SAMPLE
+                    .endorsement(&bundle, 0, [3])
+                    .votes()
+                    .next()
+                    .map(|it| Box::new((bundle.root(), it.clone()))),
             ),
         ]),
     ];

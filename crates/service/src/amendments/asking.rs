@@ -5,15 +5,17 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use reqwest::{RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tallyline_poll::is_majority;
 use tallyline_protocol::{ServiceInfo, random};
 use tokio::task::spawn_blocking;
 
+use super::patience::Wait;
 use super::{Amended, Amendments};
 use crate::client::{self, CallError};
 
-/// One archive is asked this often, and gets this long to answer. It is how late a node learns what it missed.
+/// One archive is asked this often, and gets this long to answer if it is near. It is how late a node learns what it missed.
 pub(super) const INTERVAL: Duration = Duration::from_secs(1);
 /// Room for 1,024 signatures, or for a version of every bank and as many other topics.
 const MAX_ANSWER_BYTES: usize = 2 << 20;
@@ -109,7 +111,7 @@ impl Amendments {
         let (network, listed) = (self.network(), listed.iter().map(|it| (it.topic, it.version)).collect());
         let Some(signed) = network.amendments_beyond(listed).next() else { return Ok(()) };
         let request = self.http().await?.post(format!("{archive}/v1/amendments")).json(signed);
-        client::open(request.timeout(INTERVAL)).await.map(drop)
+        Self::send(request, INTERVAL).await.map(drop)
     }
 
     /// Takes the amendments that an archive or a gateway holds. Returns whether the server says that it has them all, and its
@@ -147,14 +149,39 @@ impl Amendments {
         url: String,
         patience: Duration,
     ) -> Result<(bool, T), CallError> {
-        let answer = self.http().await?.get(url).timeout(patience).send().await?;
-        match client::successful(answer).await {
+        match Self::send(self.http().await?.get(url), patience).await {
             // An archive that is catching up may wait for this very node, and what it holds proves itself.
             Err(CallError::Refused(ref problem)) if let Some(held) = problem.extensions.get("held") => {
                 Ok((false, T::deserialize(held).map_err(|error| CallError::Malformed(error.to_string()))?))
             }
             answer => Ok((true, client::read(answer?, MAX_ANSWER_BYTES).await?)),
         }
+    }
+
+    /// A successful answer with its whole body, unless the server [stalls](Wait).
+    async fn send(request: RequestBuilder, patience: Duration) -> Result<Response, CallError> {
+        let (http, request) = request.build_split();
+        let (request, wait) = (request?, Wait::new(patience));
+        let url = request.url();
+        let address = format!(
+            "{}:{}",
+            url.host_str().unwrap_or_default(),
+            url.port_or_known_default().unwrap_or_default()
+        );
+        let read = async {
+            let mut answer = http.execute(request).await?;
+            let mut whole = axum::http::Response::new(Vec::new());
+            (*whole.status_mut(), *whole.headers_mut()) = (answer.status(), answer.headers().clone());
+            while let Some(chunk) = answer.chunk().await? {
+                wait.handle_bytes(chunk.len());
+                whole.body_mut().extend_from_slice(&chunk);
+                if whole.body().len() > MAX_ANSWER_BYTES {
+                    return Err(CallError::Malformed(format!("it is longer than {MAX_ANSWER_BYTES} bytes")));
+                }
+            }
+            client::successful(whole.into()).await
+        };
+        wait.on(&address, read).await.unwrap_or(Err(CallError::Silent))
     }
 
     async fn http(&self) -> Result<&reqwest::Client, CallError> {

@@ -11,6 +11,7 @@ mod canvass;
 pub mod drafts;
 mod finishing;
 mod learning;
+mod patience;
 mod showing;
 mod validators;
 

@@ -9,10 +9,10 @@ use futures_util::stream::FuturesUnordered;
 use tallyline_link::{Backoff, connect_to_anyone};
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{SignedAmendment, random};
-use tokio::time::timeout;
 
 use super::Amendments;
 use super::asking::INTERVAL;
+use super::patience::Wait;
 
 /// A validator that must be heard gets more time at each try, up to this, since the line to it may be slow.
 const MOST_PATIENCE: Duration = Duration::from_secs(8);
@@ -59,7 +59,7 @@ impl Amendments {
                 sender.send(&ToValidator::GetAmendments(known.versions())).await?;
                 receiver.next::<Vec<SignedAmendment>>().await
             };
-            let news = timeout(patience, ask).await.ok()?.ok()?;
+            let news = Wait::new(patience).on(address, ask).await?.ok()?;
             if news.is_empty() {
                 return Some(());
             }

@@ -41,6 +41,13 @@ struct Pair {
     key: String,
 }
 
+impl TlsFiles {
+    /// Reads both files as a server does at its start.
+    pub fn check(&self) -> Result<(), ConfigError> {
+        Certificate::load(self.clone()).map(drop)
+    }
+}
+
 impl Certificate {
     pub fn load(files: TlsFiles) -> Result<Self, ConfigError> {
         Ok(Self { served: Pair::read(&files)?.parse(&files)?.into(), files })

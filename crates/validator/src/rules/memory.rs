@@ -95,13 +95,17 @@ impl Memory {
                 return;
             };
             outflows.handle_logged(buckets);
+            // How far before `start` a replay looks differs from one run to the next. So the table must take nothing from there, or a
+            // log that an earlier holder has crafted could give a table that loses ranges, and a yes could follow a no.
+            let is_for_table = header.sequence >= start;
             for (stamp, casts) in stamps.into_iter().zip(casts) {
                 if header.sequence >= recent_from && !identity.has_inherited(&header) {
                     recent.insert(&Logged::new(stamp, header.sequence, header.timestamp), &casts);
                 }
-                casts.into_iter().for_each(|cast| ranges.handle_vote(cast.account, cast.vote));
+                let kept = casts.into_iter().filter(|_| is_for_table);
+                kept.for_each(|cast| ranges.handle_vote(cast.account, cast.vote));
             }
-            for slice in slices {
+            for slice in slices.into_iter().filter(|_| is_for_table) {
                 checkpoint.mark(slice.number, header.sequence);
                 ranges.handle_slice(slice);
             }

@@ -1,7 +1,7 @@
 //! The backstop for losing both disks: clients and archives show the validator what it once signed.
 
 use tallyline_chain::{Error, History, WitnessStatus};
-use tallyline_protocol::{Seal, SealOrVote, Sequence, Timestamp};
+use tallyline_protocol::{SealOrVote, Sequence, Timestamp};
 
 use super::Identity;
 use super::timekeeper::LEAP;
@@ -22,18 +22,18 @@ pub fn is_vouched_for(witness: WitnessStatus, now: Timestamp) -> bool {
     witness.is_current && now.since(witness.clock) <= LEAP
 }
 
-/// Whether an archive's newest seal is one of a retired key that the log lacks. Either both disks are from before the change of
+/// Whether an archive's newest seal or vote is a retired key's, and the log lacks it. Either both disks are from before the change of
 /// key, or the archive lies and has that key. So it stops nothing, but it does not vouch for the disks either.
 pub fn lacks_retired_seal(
     identity: &Identity,
     history: &History,
     published: Sequence,
-    seal: Seal,
+    shown: &SealOrVote,
 ) -> Result<bool, Error> {
     let newest = history.head_if_whole(Sequence(published.0 - 1))?;
-    Ok(seal.header.term < identity.term()
-        && newest.is_none_or(|head| head.header.term <= seal.header.term)
-        && compare(identity, history, published, &SealOrVote::Seal(seal))?.is_some())
+    Ok(shown.term() < identity.term()
+        && newest.is_none_or(|head| head.header.term <= shown.term())
+        && compare(identity, history, published, shown)?.is_some())
 }
 
 /// Compares something said to be signed by this validator with its log, whose seals below `published` are all

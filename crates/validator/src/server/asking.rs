@@ -1,4 +1,4 @@
-//! A validator keeps asking every archive for its newest seal, in case both of its disks have gone back. [`Attendance`] judges the answers.
+//! A validator keeps asking every archive for its newest seal, and at first for its newest vote, in case both of its disks have gone back. [`Attendance`] judges the answers.
 
 use std::convert::Infallible;
 use std::path::Path;
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::{pending, try_join_all};
 use tallyline_link::{Backoff, connect, is_in_reach};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{PublicKey, Seal, SealOrVote, SecretKey, ServiceInfo};
+use tallyline_protocol::{PublicKey, SealOrVote, SecretKey, ServiceInfo};
 use tallyline_service::Monitor;
 use tallyline_service::amendments::Amendments;
 use tokio::sync::{Notify, watch};
@@ -191,15 +191,23 @@ impl Asker {
     ) -> Result<Infallible, Lapse> {
         let link = connect(&archive.address, &archive.link_key, Some(&self.link_key), MAX_FRAME_BYTES);
         let (mut receiver, mut sender) = in_time(link).await?.split();
+        let index = self.served_log.identity.index;
         loop {
             let (hurry, asked_at) = (self.hurry.notified(), self.started.elapsed());
-            in_time(sender.send(&ToArchive::NewestSeal(self.served_log.identity.index))).await?;
+            let is_first = !self.poll.borrow().attendance.has_answered(number);
+            // The vote comes first, since an archive stops showing it once it has the seal.
+            if is_first {
+                in_time(sender.send(&ToArchive::newest_vote(index))).await?;
+            }
+            in_time(sender.send(&ToArchive::NewestSeal(index))).await?;
+            if is_first && let FromArchive::NewestVote(Some(cast)) = in_time(receiver.next()).await? {
+                self.compare_with_log(SealOrVote::Vote(cast.0, cast.1)).await?;
+            }
             let FromArchive::NewestSeal(seal) = in_time(receiver.next()).await? else {
                 return Err(Lapse::Failed(Heard::Silence));
             };
-            let is_first = !self.poll.borrow().attendance.has_answered(number);
             if is_first && let Some(seal) = &seal {
-                self.compare_with_log(**seal).await?;
+                self.compare_with_log(SealOrVote::Seal(**seal)).await?;
             }
             let newest = self.served_log.newest_time().await?;
             let lag = newest.zip(seal).map(|(newest, seal)| newest.since(seal.header.timestamp));
@@ -215,12 +223,11 @@ impl Asker {
         }
     }
 
-    async fn compare_with_log(&self, seal: Seal) -> Result<(), Lapse> {
-        if let Some(amnesia) = self.served_log.check_shown(SealOrVote::Seal(seal), ClientKind::Listed).await?
-        {
+    async fn compare_with_log(&self, shown: SealOrVote) -> Result<(), Lapse> {
+        if let Some(amnesia) = self.served_log.check_shown(shown.clone(), ClientKind::Listed).await? {
             return Err(Lapse::Fatal(amnesia.into()));
         }
-        if self.served_log.lacks_retired_seal(seal).await? {
+        if self.served_log.lacks_retired_seal(shown).await? {
             return Err(Lapse::Failed(Heard::RetiredSeal));
         }
         Ok(())

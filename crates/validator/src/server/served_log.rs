@@ -12,9 +12,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tallyline_chain::{Entry, Head, History, Scrubber};
 use tallyline_protocol::wire::{self, FromValidator, Start};
-use tallyline_protocol::{
-    Body, Bundle, BundleRoot, LossNotice, Record, Seal, SealOrVote, Sequence, Timestamp,
-};
+use tallyline_protocol::{Body, Bundle, BundleRoot, LossNotice, Record, SealOrVote, Sequence, Timestamp};
 use tokio::sync::{Semaphore, oneshot, watch};
 
 use super::handover::Inherited;
@@ -169,11 +167,7 @@ impl ServedLog {
 
     /// Finds out whether the validator's key has signed `shown` though its log does not have it.
     pub(super) async fn check_shown(&self, shown: SealOrVote, kind: ClientKind) -> Result<Option<Amnesia>> {
-        let sequence = match &shown {
-            SealOrVote::Seal(seal) => seal.header.sequence,
-            SealOrVote::Vote(_, vote) => vote.sequence,
-        };
-        if self.unserved.contains(&sequence) {
+        if self.is_unserved(&shown) {
             return Ok(None);
         }
         let (identity, published) = (self.identity.clone(), self.published());
@@ -181,13 +175,22 @@ impl ServedLog {
     }
 
     /// See [`lacks_retired_seal`].
-    pub(super) async fn lacks_retired_seal(&self, seal: Seal) -> Result<bool> {
-        if self.unserved.contains(&seal.header.sequence) {
+    pub(super) async fn lacks_retired_seal(&self, shown: SealOrVote) -> Result<bool> {
+        if self.is_unserved(&shown) {
             return Ok(false);
         }
         let (identity, published) = (self.identity.clone(), self.published());
-        self.read(ClientKind::Listed, move |history| lacks_retired_seal(&identity, history, published, seal))
-            .await
+        self.read(ClientKind::Listed, move |history| {
+            lacks_retired_seal(&identity, history, published, &shown)
+        })
+        .await
+    }
+
+    fn is_unserved(&self, shown: &SealOrVote) -> bool {
+        self.unserved.contains(match shown {
+            SealOrVote::Seal(seal) => &seal.header.sequence,
+            SealOrVote::Vote(_, vote) => &vote.sequence,
+        })
     }
 
     pub(super) async fn find(&self, start: Start, kind: ClientKind) -> Result<Sequence> {

@@ -389,7 +389,8 @@ fn a_retired_key_stops_no_validator_and_casts_doubt_only_before_the_new_keys_fir
     for is_doubted in [true, false] {
         let (history, published) = (running.chain.history(), running.stamper.published());
         assert_eq!(check_shown(&site.identity, history, published, &SealOrVote::Seal(seal)).unwrap(), None);
-        let lacks = |seal| lacks_retired_seal(&site.identity, history, published, seal).unwrap();
+        let lacks =
+            |seal| lacks_retired_seal(&site.identity, history, published, &SealOrVote::Seal(seal)).unwrap();
         assert_eq!([last.seal, seal].map(lacks), [false, is_doubted]);
         site.heartbeat(&mut running);
     }
@@ -408,4 +409,21 @@ fn a_witness_vouches_only_with_a_timely_clock_and_once_it_has_been_used_since_an
         let (_, status) = site.reconcile(Phase::Starting, &mut running.chain, usize::MAX).unwrap().unwrap();
         assert_eq!(is_vouched_for(status, site.now.wall + Duration::from_secs(lag_s)), vouches);
     }
+}
+
+/// A seat's last holder leaves a yes, and after it an entry which claims that the table is empty.
+#[test]
+fn a_crafted_log_gives_one_table_however_far_back_a_start_looks() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    assert!(site.stamps(&mut running, 0, 0, 10));
+    let crafted = tallyline_chain::Entry { payload: Default::default(), ..site.entry(&mut running, &[]) };
+    site.save_locally(&mut running, &crafted);
+    let accounts = |recent_payments| {
+        let pace = tallyline_validator::rules::Pace { recent_payments, ..site.pace };
+        tallyline_validator::rules::Memory::replay(&site.identity, &pace, running.chain.history())
+            .unwrap()
+            .accounts()
+    };
+    assert_eq!(accounts(400), accounts(0));
 }

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use tallyline_protocol::{
     Amendment, BankIndex, BankInfo, Network, NodeRole, PublicKey, ServiceInfo, Subject, Term,
 };
-use tallyline_service::{Clock, NodeKeys, SystemClock, config};
+use tallyline_service::{Clock, NodeKeys, SystemClock};
 
 use crate::commands::network::{Limit, PublicPart};
 use crate::exit::Usage;
@@ -115,7 +115,7 @@ impl DraftArgs {
     }
 
     fn add_bank(&self, network: &Network, path: &Path) -> Result<Amendment> {
-        let PublicPart { banks, validators, gateways, archives, delivery, .. } = config::load(path)?;
+        let PublicPart { banks, validators, gateways, archives, delivery, .. } = PublicPart::load(path)?;
         ensure!(
             self.role.is_some()
                 || (validators.is_empty()
@@ -181,7 +181,7 @@ fn about_bank(
 }
 
 fn add_node(network: &Network, path: &Path, role: Role) -> Result<Amendment> {
-    let PublicPart { gateways, archives, delivery, auditors, .. } = config::load(path)?;
+    let PublicPart { gateways, archives, delivery, auditors, .. } = PublicPart::load(path)?;
     let node = |role, name, link_key, address, http| Amendment {
         name,
         http,

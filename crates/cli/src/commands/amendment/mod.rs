@@ -132,7 +132,7 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
         Step::HandOver { config, to, out } => {
             let config = tallyline_validator::Config::load(&config)?;
             check_user(&config, "sign")?;
-            let PublicPart { validators, .. } = tallyline_service::config::load(&to)?;
+            let PublicPart { validators, .. } = PublicPart::load(&to)?;
             let [newcomer] = <[_; 1]>::try_from(validators)
                 .map_err(|_| Usage(format!("{} must have exactly one validator", to.display())))?;
             let network = latest(&config.network).await?;

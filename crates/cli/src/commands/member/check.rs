@@ -1,14 +1,16 @@
 //! `tallyline member check`: finds, offline, what would stop a member's nodes from starting or from being let in.
 
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
 use tallyline_cold::ColdStore;
 use tallyline_protocol::{AuditorInfo, Network, PublicKey, ServiceInfo};
-use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, config, load_network, read_private};
+use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, config, load_network};
+use tallyline_store::DataFolder;
 
 use super::PUBLIC_PART;
 use crate::commands::network::PublicPart;
@@ -91,6 +93,7 @@ impl FileCheck<'_> {
     fn validator(&mut self) -> Result<String> {
         let config = tallyline_validator::Config::load(&self.path)?;
         self.keys(&config.network, &config.keys, &config.http)?;
+        DataFolder::Validator.check(&config.data)?;
         let (identity, _) = config.identify(self.network.clone().into())?;
         let index = identity.index;
         let listed = self.network.tenure(index, identity.term()).expect("it has that key").first;
@@ -130,6 +133,7 @@ impl FileCheck<'_> {
     fn witness(&mut self) -> Result<String> {
         let config = tallyline_witness::Config::load(&self.path)?;
         self.keys(&config.network, &config.keys, &config.http)?;
+        DataFolder::Validator.check(&config.data)?;
         Ok(format!("the witness of validator {}", config.validator_in(self.network)?.0))
     }
 
@@ -155,6 +159,7 @@ impl FileCheck<'_> {
     fn archive(&mut self) -> Result<String> {
         let config = tallyline_archive::Config::load(&self.path)?;
         let key = self.keys(&config.network, &config.keys, &config.http)?.link.public();
+        DataFolder::Archive.check(&config.data)?;
         config.check_gone(self.network)?;
         self.cold_folder("cold", config.cold_folder());
         self.service(
@@ -186,6 +191,11 @@ impl FileCheck<'_> {
         let listed = self.network.bank(index).expect("it has the key");
         self.require_own(listed, |part| part.banks, |it| (it.key, &it.name))?;
         tallyline_bank::Tokens::load(&config)?.check_files()?;
+        DataFolder::Bank.check(&config.data)?;
+        DataFolder::Mirror.check(&config.mirror)?;
+        if let Some(file) = &config.opening_orders {
+            File::open(file).map_err(|error| anyhow!("`opening_orders`, {}: {error}", file.display()))?;
+        }
         self.cold_folder("backup", config.backup_folder());
         match config.check_apart() {
             Ok(()) if config.one_disk => {
@@ -291,7 +301,7 @@ impl FileCheck<'_> {
         }
         if let Some(tls) = &http.tls {
             ensure!(tls.certificate.exists(), "there is no {}", tls.certificate.display());
-            read_private(&tls.key)?;
+            tls.check()?;
         }
         Ok(NodeKeys::load(keys)?)
     }
