@@ -5,4 +5,4 @@
 - **Cause:** the books dropped whichever of the two came second, whatever the amounts. The API waited for the archives only for accounts of format 1.
 - **Fix:** the two count once only if their amounts are the same (`is_same_money`), so the balance no longer depends on their order. Every deposit under an id waits for most archives, and so is nearly always refused for another amount. See [the decision](../banks/deposits-under-a-payments-id.md).
 - **Test:** `a_deposit_under_a_payments_id_swallows_nothing…`, and `a_deposit_under_a_payments_id_waits_for_the_archives…`.
-- **Cost:** a deposit whose name is 64 lower-case hex digits gets 503 while most archives are away.
+- **Cost:** a deposit whose name is 64 hex digits gets 503 while most archives are away.

@@ -271,6 +271,9 @@ pub async fn many(
         Line::Order(_, request) if has_skipped && request.is_unfreeze() => Err(lines::malformed(
             "an earlier line could not be read, and may have been this account's new key, so it was not unfrozen",
         )),
+        Line::Order(_, Request::Open { paid_before: Some(_), .. }) => Err(lines::malformed(
+            "`paid_before` belongs only in `opening_orders`, since the account could not pay without the rest of those",
+        )),
         Line::Order(key, request) => Ok((key, request)),
         Line::Carried(_) => Err(lines::malformed("such a line belongs only in `opening_orders`")),
     };

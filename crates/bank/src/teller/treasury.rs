@@ -21,6 +21,8 @@ const DEPOSITS_END: u64 = REVOKING_FROM.0 - (1 << 60);
 const RUN_AMOUNT: u64 = 1 << 54;
 /// So many places in a run are kept for orders to pay back, so neither they nor the operator's orders crowd out the others.
 const PAY_BACKS_PER_RUN: usize = MAX_RUN_BILLS / 4;
+/// Begins the name of a deposit that makes up what a closed account lacks for a return.
+const FOR_RETURN: &str = "for-return";
 
 #[derive(Clone, Debug)]
 pub(super) struct Treasury {
@@ -295,8 +297,7 @@ impl<R: Rows> Teller<R> {
             Request::Change(change, replaces) => {
                 self.judge_change((account, &standing), change, replaces, start)?
             }
-            // A deposit that stands for a payment to a closed account is that payment's credit, so it is still taken.
-            _ if is_closed && !self.stands_for_a_payment(&account, request)? => {
+            _ if is_closed && !self.suits_a_closed_account(&account, request)? => {
                 Verdict::Refuse(Refused::Closed)
             }
             // A process that has yet to learn that it is superseded could otherwise pay this money back.
@@ -323,9 +324,10 @@ impl<R: Rows> Teller<R> {
         })
     }
 
-    fn stands_for_a_payment(&self, account: &PublicKey, request: &Request) -> Result<bool> {
+    /// A deposit that stands for a payment to it is that payment's credit, and one for a return is about to leave again.
+    fn suits_a_closed_account(&self, account: &PublicKey, request: &Request) -> Result<bool> {
         let Request::Move(_, name, _) = request else { return Ok(false) };
-        Ok(self.books.payment_named(account, name)?.is_some())
+        Ok(name.starts_with(FOR_RETURN) || self.books.payment_named(account, name)?.is_some())
     }
 
     /// Why no deposit is made under the id of a payment that the books have, if none is.

@@ -152,3 +152,19 @@ fn returns_that_wait_at_the_limit_hold_up_no_withdrawal() {
     assert_eq!(world.order(&mut bank, CAROL, Request::Return(original, Amount(60))), Ok(()));
     assert_eq!(world.paid_to(VICTIM), [60]);
 }
+
+#[test]
+fn a_closed_account_can_be_given_what_it_lacks_for_a_return_and_nothing_else() {
+    let (mut world, mut bank, original) = start();
+    world.pay(CAROL, 2, 140);
+    for (request, answer) in [
+        (Request::Change(Change::State(State::Closed), None), Ok(())),
+        (Request::Return(original, Amount(60)), Err(Refused::Insufficient(Amount(20)))),
+        (deposit("wages", 40), Err(Refused::Closed)),
+        (deposit("for-return-17", 40), Ok(())),
+        (Request::Return(original, Amount(60)), Ok(())),
+    ] {
+        assert_eq!(world.order(&mut bank, CAROL, request), answer);
+    }
+    assert_eq!((world.paid_to(VICTIM), world.standing(&bank, CAROL).balance()), (vec![60], 0));
+}

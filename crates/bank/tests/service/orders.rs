@@ -378,3 +378,11 @@ async fn a_deposit_under_a_payments_id_waits_for_the_archives_and_leaves_that_pa
     assert_eq!(call::<Transfer>(read, PATIENCE).await.unwrap().payment, Some(id));
     assert!(rig.lines.lock().values().all(|it| it.terms.amount.0 != 7));
 }
+
+#[tokio::test]
+async fn only_opening_orders_say_what_an_account_paid_in_format_1() {
+    let rig = Rig::start().await;
+    let opening = json!({"open": rig.sample.account(3), "paid_before": "500"});
+    assert_eq!(rig.bulk(opening.to_string()).await, ["malformed"]);
+    assert_eq!(code(rig.state(3).await), "unknown_account");
+}
