@@ -45,7 +45,7 @@ pub struct FeedQuery {
     /// With `fresh`: up to 256 of the bank's accounts, about which `undecided` is to tell. It has the first eight bytes of each one's key,
     /// in hex, with nothing between them.
     #[serde(default, with = "crate::text", skip_serializing_if = "NamedAccounts::is_empty")]
-    #[param(value_type = Option<String>, pattern = "^([0-9a-f]{16}){0,256}$")]
+    #[param(value_type = Option<String>, pattern = "^([0-9a-fA-F]{16}){0,256}$")]
     pub accounts: NamedAccounts,
 }
 
