@@ -65,7 +65,14 @@ async def two_witnesses_clocks_step(stage: Stage) -> str:
 @story("D46")
 async def two_pairs_clocks_are_hours_fast(stage: Stage) -> str:
     """Each validator agrees with its witness, and so is ready. But it takes every payment for expired."""
-    await restart_with_a_clock(stage, stage.named("witness", 0, 1) + stage.named("validator", 0, 1), 7200)
+    pairs = stage.named("witness", 0, 1) + stage.named("validator", 0, 1)
+    await restart_with_a_clock(stage, pairs, 45)
+
+    async def passes() -> bool:
+        return bool((await stage.session.command("status"))["code"] == 0)
+
+    await expect(passes, "`status` counts validators that are a little fast, since they still vote", 60)
+    await restart_with_a_clock(stage, pairs, 7200)
 
     async def blames_both() -> bool:
         done = await stage.session.command("status")

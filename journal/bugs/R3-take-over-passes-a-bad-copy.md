@@ -11,6 +11,6 @@ Reading the code showed the same mistake a step earlier. The holder signed its l
 
 A list of the files' hashes would have been shorter. But opening a log may change its files, so a second `--take-over` of one copy would have failed.
 
-**Cost.** The holder reads its whole log twice before it halts, and the newcomer once, while the seat is empty. That was not timed on a log of the peak's size. A bequest of an earlier release has no inventory, and is checked for damage only.
+**Cost.** The holder reads its whole log twice before it halts, and the newcomer once, while the seat is empty. That was not timed on a log of the peak's size. A bequest of an earlier release has no inventory, and is checked as that release did. I first read it as "nothing was damaged", and a tester (a model) showed that a faithful copy of a damaged log was then refused for good.
 
 **Test.** The story `a-seat-passes-from-a-holder-that-hears-nothing` offers both copies, and damages the holder's own log before it leaves.

@@ -46,3 +46,16 @@ Archives still answer `?before=` for a receipt, which no program of this release
 
 Each required the receipt rule. Three were in `crates/audit/tests/audit/cut_offs.rs`, as the last attempt had listed them, three in `settling.rs`, and two in `cli/src/overdue/tests.rs`.
 Their successors require that the same payment is settled exactly once, and that a bank with the receipt and one without get the same hash. Two tests that excused a refusal for a silent archive now excuse none.
+
+## What a tester of this change found
+
+A model that had written none of it found that I had deleted too much, and had left three ways to add a statement.
+
+| Find | Cause | Fix and test |
+|---|---|---|
+| **A bundle that rots after one bank has settled makes the next bank differ,** with no liar. The earlier release refused. | The rule that asked every archive had also covered lost votes, and I deleted it whole. | A payment that lost votes could complete holds up its cut-off, as one that hangs on a short log does. That also ends the liar's notice under "What is left". `a_cut_off_is_refused_once_if_lost_votes_could_complete_a_quorum` |
+| Two banks that give one proposed cut get two hashes, and a retried `--until` after that cut adds a statement. | A proposed cut did not say which cut-off it stood for. | It names it, and gives a statement of that kind. `a_cut_off_that_hangs_on_an_absent_validator…` |
+| After an outage, an earlier cut-off was settled again. | It was compared with the logs' time, which had stood still. | It is compared with the last cut-off too. `a_receipt_that_two_cut_offs_leave_out…` |
+| `--check` passes a statement whose `until` is later than its cut goes. | A log may rightly end early, and the statement has no seal from beyond the cut-off. | **Open.** Such a statement has no honest bank's hash. A fix would carry a quorum's next seals. |
+
+It also found the replaced tests weaker in three points: a vote in the last second, "exactly once", and `books/left-over`. Each has a test again.

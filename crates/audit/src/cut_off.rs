@@ -65,6 +65,14 @@ impl<'a> CutOff<'a> {
         })
     }
 
+    /// Whether a payment may have had its quorum in time by the votes of those that have `lost` its bundle. Another bank may have
+    /// that bundle still.
+    pub(crate) fn hangs_on_a_loss(&self, quorum: Quorum, tally: Option<&Tally>, lost: ValidatorSet) -> bool {
+        let yeses = tally.iter().flat_map(|it| it.counts().map(|count| it.voters(count.round, Choice::Yes)));
+        let is_enough = |yeses: ValidatorSet| (yeses | lost | self.short | self.leapt).len() >= quorum.size();
+        !lost.is_empty() && yeses.chain([ValidatorSet::default()]).any(is_enough)
+    }
+
     /// Whether the logs that have leapt could complete a quorum for a payment with these votes.
     pub(crate) fn hangs_on_a_leap(&self, quorum: Quorum, tally: &Tally) -> bool {
         let with_leapt = |round| tally.voters(round, Choice::Yes) | self.leapt;

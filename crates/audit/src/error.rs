@@ -98,6 +98,10 @@ pub enum Error {
         "payment {0} is final by the vote of a validator whose dates have leapt over the cut-off, and no archive has given its receipt"
     )]
     UnprovedAtCutOff(PaymentId),
+    #[error(
+        "validator {validator} has lost a bundle that no source has, and whether payment {id} was final by the cut-off depends on it"
+    )]
+    LostAtCutOff { validator: ValidatorIndex, id: PaymentId },
     #[error("statement {number} is wrong: `{field}` is not what recomputing it gives")]
     WrongStatement { number: u64, field: &'static str },
     #[error("statement {number} is wrong: {reason}")]

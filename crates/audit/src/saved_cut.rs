@@ -44,6 +44,8 @@ pub struct SavedCut {
     holes: Vec<Hole>,
     #[serde(default)]
     audited: Option<Audited>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    until: Option<Timestamp>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,7 +88,7 @@ impl AuditedCut {
         let checksum = checksum(network, &self.cut, confirmed, &undecided);
         let Cut { network, heads, losses, holes } = self.cut.clone();
         let audited = Some(Audited { confirmed, undecided, checksum });
-        json::write(path, &SavedCut { network, heads, losses, holes, audited })
+        json::write(path, &SavedCut { network, heads, losses, holes, audited, until: None })
     }
 }
 
@@ -94,6 +96,16 @@ impl SavedCut {
     /// Reads a file. What it holds is not yet checked.
     pub fn read(path: &Path) -> Result<Self, Error> {
         json::read(path)
+    }
+
+    /// A cut that stands for a cut-off which could not be settled as such.
+    pub fn proposed(Cut { network, heads, losses, holes }: Cut, until: Option<Timestamp>) -> Self {
+        Self { network, heads, losses, holes, audited: None, until }
+    }
+
+    /// The cut-off that it stands for, if it was [proposed](Self::proposed).
+    pub fn until(&self) -> Option<Timestamp> {
+        self.until
     }
 
     /// The cut alone.

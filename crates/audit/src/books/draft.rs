@@ -65,6 +65,16 @@ pub(super) struct Undecided {
     pub cancels: Vec<OpenCancel>,
 }
 
+/// What could have made an undecided payment final before the cut-off, beside a log that ends early.
+#[derive(Clone, Copy, PartialEq)]
+enum HangsOn {
+    Nothing,
+    /// The votes of logs whose time has leapt.
+    Leap,
+    /// Votes whose bundle no source has.
+    Loss,
+}
+
 /// The count of all shards.
 struct Count<'a> {
     network: &'a Network,
@@ -182,21 +192,28 @@ impl Count<'_> {
             if let Some(deadline) = news.deadline.filter(|_| was_lost_by.is_some()) {
                 self.changes.push(Change::Deadline(id, deadline))?;
             }
-            // A transfer ends. Anything else may stay undecided for ever, and must not hold up every later cut-off.
-            let hangs_on_a_leap = match (&votes, self.cut_off) {
-                (Votes::Short(votes), Some(cut_off)) if has_news || kind == Kind::Transfer => {
-                    cut_off.hangs_on_a_leap(quorum, &votes.tally)
+            let tally = if let Votes::Short(votes) = &votes { Some(&votes.tally) } else { None };
+            // A transfer ends. Anything else may stay undecided for ever, and must not hold up every later cut-off. So may a loss.
+            let hangs_on = self.cut_off.zip(was_lost_by).map_or(HangsOn::Nothing, |(cut_off, before)| {
+                let is_news = has_news || !news.lost_by.is_empty();
+                if is_news && cut_off.hangs_on_a_loss(quorum, tally, before | news.lost_by) {
+                    HangsOn::Loss
+                } else if (has_news || kind == Kind::Transfer)
+                    && tally.is_some_and(|it| cut_off.hangs_on_a_leap(quorum, it))
+                {
+                    HangsOn::Leap
+                } else {
+                    HangsOn::Nothing
                 }
-                _ => false,
-            };
+            });
             match news.watch {
                 Some(watch) if was_lost_by.is_none() => self.changes.push(Change::Unwatched(watch))?,
-                Some(watch) => self.ask_if_overdue(watch, &votes, news.deadline, is_lost, hangs_on_a_leap)?,
+                Some(watch) => self.ask_if_overdue(watch, &votes, news.deadline, is_lost, hangs_on)?,
                 None if is_new && was_lost_by.is_some() => {
                     let now = self.register.next_number();
                     let watch = Watch { id, transfer, since: now, due: now };
                     self.changes.push(Change::Watched(watch))?;
-                    self.ask_if_overdue(watch, &votes, news.deadline, is_lost, hangs_on_a_leap)?;
+                    self.ask_if_overdue(watch, &votes, news.deadline, is_lost, hangs_on)?;
                 }
                 None => {}
             }
@@ -227,7 +244,7 @@ impl Count<'_> {
         votes: &Votes,
         deadline: Option<Timestamp>,
         is_lost: bool,
-        hangs_on_a_leap: bool,
+        hangs_on: HangsOn,
     ) -> Result<(), Error> {
         let quorum = self.network.quorum();
         // Under a cut-off, a log whose time has leapt ends before the leap, and says nothing of how long anyone has waited.
@@ -241,6 +258,9 @@ impl Count<'_> {
         let is_overdue =
             is_lost || !matches!(votes, Votes::Short(votes) if waited(&votes.first_yeses) < OVERDUE_AFTER);
         match votes {
+            _ if hangs_on == HangsOn::Loss => {
+                self.open.push(watch.id).and_then(|()| self.overdue.push(watch))
+            }
             Votes::Short(votes)
                 if self.cut_off.is_some_and(|it| it.leaves_open(quorum, &votes.tally, last_vote)) =>
             {
@@ -253,7 +273,7 @@ impl Count<'_> {
                 }
                 self.open.push(watch.id).and_then(|()| self.overdue.push(watch))
             }
-            _ if hangs_on_a_leap || (is_overdue && watch.due <= self.register.next_number()) => {
+            _ if hangs_on == HangsOn::Leap || (is_overdue && watch.due <= self.register.next_number()) => {
                 self.overdue.push(watch)
             }
             _ => Ok(()),

@@ -122,7 +122,7 @@ impl<'a> Books<'a> {
         let claims = draft::claims(network, (&from, cut), source, progress)?;
         let cut_off = cut_off.map(|cut_off| cut_off.with_leaps(cut, source)).transpose()?;
         let unknown = cut_off.and_then(|cut_off| cut_off.short.iter().chain(cut_off.leapt.iter()).next());
-        if inquiry.is_some() || unknown.is_some() {
+        if inquiry.is_some() || cut_off.is_some() {
             let by = if cut_off.is_some() { u64::MAX } else { self.register.next_number() };
             self.register.each_due(by, |watch| claims.push(Claim::Due(Box::new(watch))))?;
         }
@@ -145,11 +145,17 @@ impl<'a> Books<'a> {
         if let Some(cut_off) = cut_off.filter(|_| open.is_empty()) {
             open.extend(cancels::still_open(network, cut_off, source, cancels)?);
         }
-        if let Some((validator, id)) = unknown.zip(open.pop_first()) {
-            return Err(match cut_off {
-                Some(cut_off) if cut_off.short.is_empty() => Error::UndatedAtCutOff { validator, id },
-                _ => Error::OpenAtCutOff { validator, id },
-            });
+        if let Some(id) = open.pop_first() {
+            if let Some(notice) = cut.losses.iter().find(|it| it.lost.ids.contains(&id)) {
+                return Err(Error::LostAtCutOff { validator: notice.lost.validator, id });
+            }
+            match unknown.zip(cut_off) {
+                Some((validator, it)) if it.short.is_empty() => {
+                    return Err(Error::UndatedAtCutOff { validator, id });
+                }
+                Some((validator, _)) => return Err(Error::OpenAtCutOff { validator, id }),
+                None => {}
+            }
         }
         Ok(self.close(draft, cut.since(&from), offered, left_over)?.until(cut_off.map(|it| it.time)))
     }

@@ -65,8 +65,6 @@ impl<'a> Extension<'a> {
     }
 
     fn copy_newest(&self, strand: &mut Strand<'a>, stragglers: &Stragglers) -> Result<(), Error> {
-        let is_a_lack =
-            |flaw: &Flaw| !is_fork(flaw) && !matches!(flaw.fault, Fault::TooLong | Fault::TooSlow);
         let most_holes = self.export.cut().holes_of(strand.validator).count() + MAX_NEW_HOLES;
         loop {
             self.join_sources(strand, stragglers, is_a_lack)?;
@@ -118,7 +116,7 @@ impl<'a> Extension<'a> {
         strand.flaw = Some(Fault::Missing.at(validator, strand.next()));
         let (mut failed, mut stood_in_for, mut was_slow) = (Vec::new(), None, false);
         let (mut is_whole, mut has_ended) = (false, false);
-        let mut beginning_later = Vec::new();
+        let mut lacking = Vec::new();
         for (at, &source) in self.sources.iter().enumerate() {
             if strand.left_out == Some(at) {
                 continue;
@@ -141,7 +139,7 @@ impl<'a> Extension<'a> {
                 // Where a copy ends says nothing of the log, so it must not hide the rest from the sources that have it.
                 let is_present = strand.head.is_some_and(|head| head.header.timestamp >= self.export.present);
                 if is_to_cut || (last.is_first_hand() && is_present) {
-                    beginning_later.clear();
+                    lacking.clear();
                     break;
                 }
                 continue;
@@ -150,8 +148,8 @@ impl<'a> Extension<'a> {
                 strand.go_back_to(taken_up_at);
             }
             failed.push(at);
-            if matches!(flaw.fault, Fault::BeforeStart | Fault::Pruned | Fault::Missing) {
-                beginning_later.push((source, strand.next()));
+            if is_a_lack(&flaw) && !matches!(flaw.fault, Fault::Unavailable(_) | Fault::Straggling) {
+                lacking.push((source, flaw.clone(), strand.next()));
             }
             was_slow |= flaw.fault == Fault::TooSlow;
             let has_more = flaw.fault == Fault::Pruned || (flaw.fault == Fault::TooSlow && failed.len() == 1);
@@ -166,11 +164,11 @@ impl<'a> Extension<'a> {
             }
         }
         is_whole |= has_ended;
-        if is_whole && !is_to_cut {
-            self.go_on_from(beginning_later, strand, (stragglers, pace))?;
-        }
         if is_whole {
             strand.flaw.take_if(|flaw| flaw.evidence().is_none() && flaw.fault != Fault::TooLong);
+        }
+        if strand.flaw.is_none() && !is_to_cut {
+            strand.flaw = self.go_on_from(lacking, strand, (stragglers, pace))?;
         }
         // A source that failed here will probably time out again, so it is asked for bodies last.
         let sound = (0..self.sources.len()).filter(|at| !failed.contains(at));
@@ -178,29 +176,26 @@ impl<'a> Extension<'a> {
         Ok(was_slow && !is_whole)
     }
 
-    /// A source has ended, which says nothing of the log. So those that lacked an earlier record, each given with that record's number,
-    /// are asked again whenever the strand has grown, in case they have what follows.
+    /// A source has ended, which says nothing of the log. So those that lacked a record, each given with that record's number, are asked
+    /// again whenever another has taken the strand past it. Returns a flaw if the log is known to go on beyond what they give.
     fn go_on_from(
         &self,
-        mut sources: Vec<(&dyn Source, Sequence)>,
+        mut lacking: Vec<(&dyn Source, Flaw, Sequence)>,
         strand: &mut Strand<'a>,
         (stragglers, pace): (&Stragglers, Duration),
-    ) -> Result<(), Error> {
-        while let Some(at) = sources.iter().position(|&(_, lacked)| lacked < strand.next()) {
-            let (source, before) = (sources[at].0, strand.next());
-            let flaw = self.copy_from(&Paced(&Hurried(source, stragglers), pace), strand, None)?;
-            // One that has given something has had its turn, or a live source would be followed for ever.
-            if strand.next() > before {
-                sources.remove(at);
-            } else {
-                sources[at].1 = before;
-            }
-            if flaw.as_ref().is_some_and(|it| it.evidence().is_some() || it.fault == Fault::TooLong) {
-                strand.flaw = flaw;
-                break;
+    ) -> Result<Option<Flaw>, Error> {
+        while let Some(at) = lacking.iter().position(|&(.., lacked)| lacked < strand.next()) {
+            let (source, ..) = lacking.remove(at);
+            match self.copy_from(&Paced(&Hurried(source, stragglers), pace), strand, None)? {
+                Some(flaw) if flaw.evidence().is_some() || flaw.fault == Fault::TooLong => {
+                    return Ok(Some(flaw));
+                }
+                Some(flaw) if is_a_lack(&flaw) => lacking.push((source, flaw, strand.next())),
+                _ => {}
             }
         }
-        Ok(())
+        // Only an export says this, and no liar can.
+        Ok(lacking.into_iter().map(|(_, flaw, _)| flaw).find(|it| it.fault == Fault::BeforeStart))
     }
 
     /// Goes on from the lowest record that any source offers, if the operator allows it and every source says that it
@@ -271,6 +266,10 @@ impl<'a> Extension<'a> {
         out.sync().map_err(Error::file(&path))?;
         Ok(flaw)
     }
+}
+
+fn is_a_lack(flaw: &Flaw) -> bool {
+    !is_fork(flaw) && !matches!(flaw.fault, Fault::TooLong | Fault::TooSlow)
 }
 
 fn is_fork(flaw: &Flaw) -> bool {

@@ -10,6 +10,7 @@ use tallyline_protocol::{
 use tempfile::tempdir;
 
 use crate::exports::extend;
+use crate::losses::stamp_and_lose;
 use crate::rounds::vote;
 use crate::transcript::{Transcript, stamp};
 
@@ -84,6 +85,47 @@ fn a_payment_with_a_hidden_vote_is_settled_once_the_logs_confirm_it_whoever_has_
         let (payments, left_over) = settle(&mut books, &transcript, first, archived).unwrap();
         assert_eq!((payments, left_over.late.len()), (0, archived.len()));
         assert_eq!(settle(&mut books, &transcript, second, archived).unwrap().0, 1);
+    }
+}
+
+#[test]
+fn a_cut_off_is_refused_once_if_lost_votes_could_complete_a_quorum() {
+    for (voters, losers, is_refused) in
+        [(0..4, 4..5, true), (0..3, 3..4, false), (0..0, 0..5, true), (0..5, 5..6, false)]
+    {
+        let mut transcript = Transcript::new(6);
+        let [payment, beside] = [0, 2].map(|payer| transcript.sample.payment(payer, 1, 0, 777));
+        transcript.submit(&[payment], voters.clone());
+        let lost = transcript.bundle(&[payment, beside]);
+        stamp_and_lose(&mut transcript, &lost, losers);
+        let (time, network) = (pass_time(&mut transcript, 0..6), transcript.network().clone());
+        let mut books = Books::temporary(&network);
+        let outcome = settle(&mut books, &transcript, time, &[]);
+        assert_eq!(matches!(outcome, Err(Error::LostAtCutOff { .. })), is_refused, "{voters:?}: {outcome:?}");
+        if is_refused {
+            let agreed = books.draw_up((&transcript.cut(), &[]), &transcript, &Progress::default(), None);
+            books.enter(agreed.unwrap()).unwrap();
+        }
+        let time = pass_time(&mut transcript, 0..6);
+        settle(&mut books, &transcript, time, &[]).unwrap();
+    }
+}
+
+#[test]
+fn a_hidden_vote_in_the_last_second_changes_no_cut_off() {
+    let mut transcript = Transcript::new(6);
+    pass_time(&mut transcript, 0..6);
+    let payments = [transcript.sample.payment(0, 1, 0, 777)];
+    let bundle = transcript.submit(&payments, 0..5);
+    let archived = [receipt(&transcript, &bundle)];
+    transcript.logs[4].pop();
+    let first = transcript.clock + Duration::from_millis(100);
+    pass_time(&mut transcript, 0..6);
+    transcript.submit(&payments, [5]);
+    let times = [first, pass_time(&mut transcript, 0..6), pass_time(&mut transcript, 0..6)];
+    for archived in [&archived[..], &[]] {
+        let mut books = Books::temporary(transcript.network());
+        assert_eq!(times.map(|time| settle(&mut books, &transcript, time, archived).unwrap().0), [0, 1, 0]);
     }
 }
 

@@ -421,6 +421,44 @@ fn sources_that_each_have_a_part_of_the_log_give_all_of_it() {
 }
 
 #[test]
+fn a_source_with_damaged_records_is_gone_on_with_once_others_have_given_those() {
+    struct Damaged<'a>(&'a Transcript);
+    impl Source for Damaged<'_> {
+        fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+            let records = (from.0..).zip(self.0.records(validator, from)?);
+            Ok(Box::new(
+                records.map(|(at, it)| if [5, 15].contains(&at) { Err(Fault::Undecodable) } else { it }),
+            ))
+        }
+
+        fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+            self.0.bodies(wanted)
+        }
+    }
+    let transcript = Transcript::busy(30);
+    let parts: [&dyn Source; 3] =
+        [&Damaged(&transcript), &Part(&transcript, 0..10), &OnePeriod(Part(&transcript, 14..17))];
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let (network, folder) = (transcript.network(), tempdir().unwrap());
+        assert_eq!(extend(network, folder.path(), &order.map(|at| parts[at]), Goal::Newest).unwrap(), []);
+        assert_eq!(audit(network, folder.path()).unwrap(), transcript.audit(), "{order:?}");
+    }
+}
+
+#[test]
+fn a_period_that_is_missing_between_two_exports_is_named() {
+    let transcript = Transcript::busy(30);
+    let [monday, wednesday] = [0..10, 20..u64::MAX].map(|held| OnePeriod(Part(&transcript, held)));
+    for sources in [[&monday as &dyn Source, &wednesday], [&wednesday, &monday]] {
+        let outcome = extend(transcript.network(), tempdir().unwrap().path(), &sources, Goal::Newest);
+        assert!(
+            matches!(&outcome, Err(Error::TooFewLogs { first, .. }) if first.sequence == Sequence(10)),
+            "{outcome:?}"
+        );
+    }
+}
+
+#[test]
 fn the_other_side_of_a_fork_does_not_keep_parts_of_a_cut_apart() {
     let (mut one, folder) = (Transcript::busy(10), tempdir().unwrap());
     let mut other = one.clone();

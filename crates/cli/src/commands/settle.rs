@@ -120,7 +120,7 @@ fn add_as_told(
 ) -> Result<Statement> {
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path)).collect::<Result<Vec<_>>>()?;
     let reach = match (&args.cut, args.until) {
-        (Some(file), _) => Reach::Cut(SavedCut::read(file)?.cut()),
+        (Some(file), _) => SavedCut::read(file).map(|it| Reach::Cut(it.cut(), it.until()))?,
         (None, Some(time)) => Reach::CutOff(time),
         (None, None) => Reach::Newest,
     };
@@ -130,7 +130,8 @@ fn add_as_told(
 /// How far a statement goes.
 pub enum Reach {
     Newest,
-    Cut(Cut),
+    /// With the cut-off that it stands for, if any.
+    Cut(Cut, Option<Timestamp>),
     /// Each log up to this time.
     CutOff(Timestamp),
 }
@@ -140,8 +141,16 @@ impl Reach {
     fn is_that_of(&self, last: &Statement) -> bool {
         match self {
             Self::Newest => false,
-            Self::Cut(cut) => cut.has_the_heads_of(&last.cut),
+            Self::Cut(cut, until) => cut.has_the_heads_of(&last.cut) && last.until == *until,
             Self::CutOff(time) => last.until == Some(*time),
+        }
+    }
+
+    fn until(&self) -> Option<Timestamp> {
+        match *self {
+            Self::Newest => None,
+            Self::Cut(_, until) => until,
+            Self::CutOff(time) => Some(time),
         }
     }
 }
@@ -161,11 +170,18 @@ pub fn add(
         // The statements came without their log, which must be fetched along the branches that they name.
         sources.fetch(network, Some(&last), Some(&log), progress)?;
     }
-    let repeated = folder.last()?.filter(|it| reach.is_that_of(it));
+    let (until, newest) = (reach.until(), folder.last()?);
+    if let Some((settled, asked)) =
+        newest.as_ref().and_then(|it| it.until).zip(until).filter(|(it, asked)| asked < it)
+    {
+        bail!(goes_back(settled, asked));
+    }
+    let names_no_cut_off = newest.as_ref().is_some_and(|it| it.until.is_none());
+    let repeated = newest.filter(|it| reach.is_that_of(it));
     let (given, cut_off) = match reach {
         _ if repeated.is_some() => (Some(last.clone()), None),
         Reach::Newest => (None, None),
-        Reach::Cut(given) => (Some(given.following(&last)), None),
+        Reach::Cut(given, _) => (Some(given.following(&last)), None),
         Reach::CutOff(time) => (None, Some(time)),
     };
     if let Some(hole) = given.iter().flat_map(|cut| &cut.holes).find(|hole| !last.spans(hole)) {
@@ -180,9 +196,7 @@ pub fn add(
     let shortened = cut_off.map(|time| export.cut_before(time, &last)).transpose()?;
     let cut = given.as_ref().or(shortened.as_ref()).unwrap_or(export.cut());
     // A statement that does not name its cut-off may have been drawn up to this one.
-    if shortened.as_ref().is_some_and(|it| it.has_the_heads_of(&last))
-        && folder.last()?.is_some_and(|it| it.until.is_none())
-    {
+    if names_no_cut_off && shortened.as_ref().is_some_and(|it| it.has_the_heads_of(&last)) {
         bail!(Usage("the last statement reaches that cut-off already".into()));
     }
     let cut_off = cut_off.map(|time| CutOff::new(network, time, export.cut()));
@@ -208,15 +222,19 @@ pub fn add(
     };
     let settlement = match outcome {
         Err(
-            error @ (Error::OpenAtCutOff { .. } | Error::UndatedAtCutOff { .. } | Error::UnprovedAtCutOff(_)),
+            error @ (Error::OpenAtCutOff { .. }
+            | Error::UndatedAtCutOff { .. }
+            | Error::UnprovedAtCutOff(_)
+            | Error::LostAtCutOff { .. }),
         ) => {
             let when = match error {
                 Error::OpenAtCutOff { .. } => "that validator is back",
                 Error::UndatedAtCutOff { .. } => "it has voted, if it has not",
+                Error::LostAtCutOff { .. } => "a source has that bundle, with `log` moved out of the folder",
                 _ => "an archive is ready, with no --from that leaves it out",
             };
             let file = folder.proposed_cut();
-            json::write(&file, cut)?;
+            json::write(&file, &SavedCut::proposed(cut.clone(), until))?;
             bail!(
                 "{error}. Nothing is settled. Run this again when {when}. Or the banks can agree to go by the logs as \
                  they are, and leave such payments to a later statement: each then gives `--cut {}` in place of --until",
@@ -231,8 +249,7 @@ pub fn add(
             eprintln!("That is already settled, by statement {}. Nothing has been added.", last.number);
             return Ok(last);
         }
-        Some(last) => settlement.until(last.until),
-        None => settlement,
+        _ => settlement.until(until),
     };
     offer_receipts(network, &folder.left_over(), &settlement.left_over().lingering)?;
 
@@ -273,10 +290,7 @@ fn fetch_beyond(
     fetch: impl Fn() -> Result<Export>,
 ) -> Result<Export> {
     let (settled, shown, began) = (last.quorum_time(network), dates::readable(cut_off), Instant::now());
-    ensure!(
-        settled < cut_off,
-        Usage(format!("the last statement reaches {}, which is after {shown}", dates::readable(settled)))
-    );
+    ensure!(settled < cut_off, goes_back(settled, cut_off));
     ensure!(cut_off.since(SystemClock.now()) < CUT_OFF_WAIT, Usage(format!("{shown} has not come yet")));
     loop {
         let export = fetch()?;
@@ -294,6 +308,11 @@ fn fetch_beyond(
         );
         std::thread::sleep(Duration::from_millis(500));
     }
+}
+
+fn goes_back(settled: Timestamp, cut_off: Timestamp) -> Usage {
+    let [settled, cut_off] = [settled, cut_off].map(dates::readable);
+    Usage(format!("the last statement reaches {settled}, which is after {cut_off}"))
 }
 
 fn cut_off(text: &str) -> Result<Timestamp, String> {

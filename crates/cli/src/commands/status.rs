@@ -198,11 +198,11 @@ async fn ask_validator(
         "its clock is so far behind that it refuses payments"
     );
     ensure!(
-        header.timestamp.since(now) <= MAX_ISSUED_AHEAD,
-        "its clock is so far ahead that it takes payments for expired"
+        header.timestamp.since(now) < network.longest_deadline(),
+        "its clock is so far ahead that it takes all payments for expired"
     );
     // One that doubts its clock declares gaps, and its votes are good if its time is right after all.
-    row.serving = !ready && header.gap.is_some();
+    row.serving = !ready && header.gap.is_some() && header.timestamp.since(now) <= MAX_ISSUED_AHEAD;
     Ok(())
 }
 

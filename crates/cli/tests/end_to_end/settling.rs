@@ -114,9 +114,11 @@ fn a_cut_off_that_hangs_on_an_absent_validator_waits_for_it_or_for_the_banks_to_
     assert!(statements(&rig).is_empty());
 
     let agreed = SETTLE.replace("books", "agreed");
-    assert_eq!(rig.run(&format!("{agreed} --cut books/proposed-cut.json")).json()["payments"], 0);
+    let by_the_cut = rig.run(&format!("{agreed} --cut books/proposed-cut.json")).json();
+    assert_eq!(by_the_cut["payments"], 0);
     rig.restart(Role::Validator, 0..1);
     rig.wait_ready();
+    assert_eq!(rig.run(&format!("{agreed} {until}")).json(), by_the_cut, "the cut stands for its cut-off");
     assert_eq!(rig.run(&agreed).json()["payments"], 1);
     assert_eq!(settle(&rig, &until).json()["payments"], 1);
 }
@@ -158,7 +160,32 @@ fn a_cut_off_needs_no_archive_and_a_payment_with_a_hidden_vote_is_settled_once_t
 
     let later = || settle(&rig, &format!("--until {}", SystemClock.now())).json();
     eventually("a later cut-off holds it", || Some(later()).filter(|it| it["payments"] == 1));
+    later();
+    assert_eq!(statements(&rig).iter().map(|it| it["payments"].as_u64().unwrap()).sum::<u64>(), 1);
     assert!(statements(&rig).iter().all(|it| it["receipts"] == json!([])));
+}
+
+#[test]
+fn a_receipt_that_two_cut_offs_leave_out_is_saved_for_the_banks_to_give() {
+    let mut rig = Rig::without_banks();
+    rig.kill(Role::Archive, 1..3);
+    let receipt = with_a_hidden_vote(&mut rig);
+    let file = format!("books/left-over/{}.receipt", receipt.0.payment.id(rig.devnet.network()));
+    post_to_the_first_archive(&rig, receipt);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let [first, second] = [SystemClock.now() - std::time::Duration::from_secs(1), SystemClock.now()];
+    rig.restart(Role::Validator, 4..6);
+    rig.wait_ready();
+    for (cut_off, is_saved) in [(first, false), (second, true)] {
+        assert_eq!(settle(&rig, &format!("--until {cut_off}")).json()["payments"], 0);
+        assert_eq!(rig.devnet.dir().join(&file).exists(), is_saved);
+    }
+    // No quorum sealed in between, so only the last statement's own cut-off shows that this one is earlier.
+    assert!(
+        settle(&rig, &format!("--until {first}")).expect(2).stderr.contains("the last statement reaches")
+    );
+    assert_eq!(settle(&rig, &format!("--until {second} --receipt {file}")).json()["payments"], 1);
+    settle(&rig, "--check").expect(0);
 }
 
 fn post_to_the_first_archive(rig: &Rig, receipt: Receipt) {

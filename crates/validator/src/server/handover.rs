@@ -40,13 +40,12 @@ use crate::rules::Identity;
 type LogError = tallyline_chain::Error;
 
 /// What a seat's holder leaves to the next, beside the log.
-#[derive(Serialize)]
 struct Bequest {
     /// The first term of the holder that inherits it.
     heir: Term,
     salt: Salt,
     seals: Inherited,
-    inventory: Inventory,
+    inventory: Option<Inventory>,
 }
 
 /// The signatures of earlier holders on the entries from `first` to the last that they made.
@@ -90,7 +89,7 @@ pub(super) async fn leave(
         };
         let (first, end) = (log.first(), log.history.next());
         let signatures = (first.0..end.0).map(Sequence).map(sign).collect::<Result<_, _>>()?;
-        let inventory = Inventory::of(&data, &in_effect, &log.history)?;
+        let inventory = Some(Inventory::of(&data, &in_effect, &log.history)?);
         Bequest { heir, salt: log.identity.salt, seals: Inherited { first, signatures }, inventory }
             .save(&data)
     })
@@ -131,7 +130,9 @@ pub fn take_over(config: &Config) -> Result<(), Error> {
             "at entry {sequence}, the log in this copy is not the one that was handed over"
         )));
     }
-    if let Some(lack) = Inventory::of(&config.data, &network, chain.history())?.lack(&inventory) {
+    if let Some(original) = inventory
+        && let Some(lack) = Inventory::of(&config.data, &network, chain.history())?.lack(&original)
+    {
         return Err(refuse(&lack));
     }
     NodeKeys::add_salt(&config.keys, salt.0)?;
@@ -143,18 +144,19 @@ pub fn take_over(config: &Config) -> Result<(), Error> {
 
 impl Bequest {
     fn save(&self, data: &Path) -> Result<(), Error> {
-        Ok(HandoverFile::new(wire::encode(self).into()).save(data)?)
+        let mut contents = wire::encode(&(self.heir, self.salt, &self.seals)).to_vec();
+        contents.extend(self.inventory.iter().flat_map(wire::encode));
+        Ok(HandoverFile::new(contents).save(data)?)
     }
 
     fn load(data: &Path) -> Option<Self> {
         Self::decode(&HandoverFile::load(data)?)
     }
 
-    /// A file may end after its seals, and then lists nothing else.
+    /// A file may end after its seals, and then says nothing of the rest of the folder.
     fn decode(file: &HandoverFile) -> Option<Self> {
         let ((heir, salt, seals), rest) = postcard::take_from_bytes(file.contents()).ok()?;
-        let inventory =
-            if rest.is_empty() { Inventory::default() } else { postcard::from_bytes(rest).ok()? };
+        let inventory = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
         Some(Self { heir, salt, seals, inventory })
     }
 }

@@ -9,7 +9,7 @@ use tallyline_service::amendments::drafts;
 
 use crate::server::Error;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct Inventory {
     /// What the seat has signed, and so may sign no rival of.
     drafts: Drafts,

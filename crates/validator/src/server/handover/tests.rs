@@ -78,6 +78,10 @@ fn a_newcomer_signs_only_its_own_entries_whatever_becomes_of_the_bequest() {
     assert_eq!(served(), without);
     let with_no_inventory = (Term(1), founder.salt, signed_by(&founder, &chain, 3));
     HandoverFile::new(wire::encode(&with_no_inventory).into()).save(folder.path()).unwrap();
+    assert!(
+        Bequest::load(folder.path()).unwrap().inventory.is_none(),
+        "it does not say that nothing was damaged"
+    );
     assert_eq!(served(), (0, [0, 0, 0, 1, 1].map(Some)));
     let mut file = std::fs::read(folder.path().join("handover")).unwrap();
     *file.last_mut().unwrap() ^= 1;
