@@ -47,6 +47,8 @@ We later looked for room that costs no compatibility. None of these makes the fa
 - **A tag in the URI, which the payer repeats in its deadline's microseconds.** It adds 10 to 20 bits, but only for new payers, and a decision would have to name the tag. Each payment of an older wallet would cost its till a question.
 - **A number that the bank leases to each running server, at the till's checkup.** The bank would have to keep those leases through a restore. Otherwise it only makes the chance smaller.
 
+Tying giving up to [the run that made the code](giving-up-a-code.md) does not help either, since both twins made it.
+
 Deleting giving up, in favour of a short expiry or a refund, would remove the fault with about 550 lines. Programs use its route today.
 
 `a_sale_that_its_twin_has_given_up_is_not_paid` is expected to fail.
