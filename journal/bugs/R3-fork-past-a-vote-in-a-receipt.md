@@ -19,6 +19,7 @@ An archive that is building its index answers from the files that it reads for t
 
 **What remains.** An archive of an earlier release shows no vote. One that builds a lost index reads back only until it has seen every log, so until the index is built it misses a vote in an earlier file that the log has still not reached.
 
-**Cost.** One more small question at each start, in the same round trip, and one new message.
+**Cost.** One more small question at each start, in the same round trip, and one new message. A validator whose key has signed a vote elsewhere now halts at its next start, if an archive holds that vote.
+One test of `settle` forged such a vote and then restarted the honest program, so it now pauses that validator instead.
 
 **Tests.** `a_vote_in_a_receipt_stops_a_validator_whose_disks_both_went_back` in the end-to-end tests, and `a_vote_from_a_receipt_is_found_and_one_that_only_the_index_has_is_not_denied` in the archive.

@@ -290,7 +290,7 @@ fn metric(rig: &Rig, validator: usize, name: &str) -> Option<u64> {
 }
 
 /// Waits until every validator has a seal that excuses so many archives.
-fn wait_until_excused(rig: &Rig, archives: u64) {
+pub fn wait_until_excused(rig: &Rig, archives: u64) {
     for validator in 0..6 {
         eventually("it excuses them", || {
             (metric(rig, validator, "excused_archives")? == archives).then_some(())

@@ -144,12 +144,19 @@ fn a_cut_or_a_cut_off_that_is_given_again_adds_a_statement_only_for_a_new_receip
 #[test]
 fn a_cut_off_needs_no_archive_and_a_payment_with_a_hidden_vote_is_settled_once_the_logs_complete_it() {
     let mut rig = Rig::without_banks();
-    rig.kill(Role::Archive, 1..3);
-    let receipt = with_a_hidden_vote(&mut rig);
+    // The liar's program is honest, and would halt if an archive's first answer had the hidden vote. So it hears the first archive
+    // now, and is then paused and not restarted.
+    rig.kill(Role::Archive, 2..3);
+    crate::amnesia::wait_until_excused(&rig, 1);
+    rig.kill(Role::Archive, 1..2);
+    rig.processes.pause(Role::Validator.node(4)).unwrap();
+    rig.kill(Role::Validator, 5..6);
+    let receipt = receipt_with_a_hidden_vote(&rig);
     post_to_the_first_archive(&rig, receipt);
     std::thread::sleep(std::time::Duration::from_secs(3));
     let until = format!("--until {}", SystemClock.now());
-    rig.restart(Role::Validator, 4..6);
+    rig.processes.resume(Role::Validator.node(4)).unwrap();
+    rig.restart(Role::Validator, 5..6);
     rig.wait_ready();
 
     let with_the_receipt = settle(&rig, &until).expect(0);
@@ -203,6 +210,10 @@ fn hidden_vote(rig: &Rig, payment: Payment) -> Vote {
 /// Validators 0 to 3 log a yes, validator 4 gives one that it does not log, and it and validator 5 are left down.
 fn with_a_hidden_vote(rig: &mut Rig) -> Receipt {
     rig.kill(Role::Validator, 4..6);
+    receipt_with_a_hidden_vote(rig)
+}
+
+fn receipt_with_a_hidden_vote(rig: &Rig) -> Receipt {
     let (payment, network) = (rig.payment(0, 1), rig.devnet.network());
     let bundle = Bundle::new(network, vec![payment]);
     let mut votes = Vec::from_iter((0..4).map(|voter| rig.offer(voter, &[payment]).unwrap().vote.unwrap()));
