@@ -73,6 +73,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [A new phone's first payment](wallets/a-new-phone.md)
 - [Repeated rows](wallets/repeated-rows.md): a batch compares payee, amount and time, and no spellings.
 - [Rows under other names](wallets/rows-under-other-names.md): a changed directory, corrected amounts, and last month's references.
+- [Whose payment it is](wallets/whose-payment-it-is.md): a batch knows its own payments by notes, and an option excuses only what a refusal listed.
 - [A basis for every claim](wallets/a-basis-for-every-claim.md): "paid", "unpaid" and "that is all" need a type that only a poll gives.
 - [Bills that went back](wallets/bills-that-went-back.md): why a receipt does not show that a repeated bill is paid.
 - [A balance beside another device](wallets/balance-beside-another-device.md): why the bank is asked before the archives.

@@ -14,7 +14,7 @@ A payment that no row of the file names is *stray*. An unpaid row is refused if 
 | Put a hash of the IBAN in the reference. | Payees would see other references, and files that are half paid would pay again after the upgrade. |
 | Keep each IBAN's addresses in the wallet's folder. | A restored wallet or a second device has none. |
 | Excuse a stray payment whose address the directory now has for another IBAN. | It spares two departments with one reference. But a directory that was wrong, and has been corrected, looks just so. |
-| **The same reference and amount, at any age, for rows that only the directory names.** | Chosen. `--new-since` is the way on. |
+| **The same reference and amount, at any age, for rows that only the directory names.** | Chosen. `--new-since` was the way on at first; now only another reference is. |
 
 My first draft matched whole references. A `NOTPROVIDED` transaction's reference counts that payee's transactions, so it changes when two IBANs gain or lose a common address. Such rows are matched by the message's id.
 
@@ -27,6 +27,8 @@ My first draft matched whole references. A `NOTPROVIDED` transaction's reference
 A file of one or two payees whose references and amounts all differ has nothing in common with the first but its payees. It cannot be told from a second invoice, and is paid.
 
 ## A payment that is older than its row
+
+This was the first design. [Notes in the wallet](whose-payment-it-is.md) have replaced most of it.
 
 A row cannot have been paid before its day of execution, since the command refuses to, nor before its pain.001 was made. An older payment with its name belongs to another bill, or to an earlier export of this one, and only the user knows which. So the file is refused, and `--new-since` says "first exported then".
 

@@ -67,6 +67,14 @@ impl Batch {
         self.transfers.iter().map(|it| u128::from(it.amount.0)).sum()
     }
 
+    /// What tells this row from one with its payee and reference in another file: the message's id and time, and the row's day. It
+    /// is the same on any machine and with any directory. Wallets store its hash, so the text must never change.
+    pub fn edition(&self, transfer: &Transfer) -> Option<String> {
+        let day = transfer.day.map(|it| it.to_string());
+        let Some(Origin { message_id, created, .. }) = &self.origin else { return day };
+        Some(format!("{}\n{created}\n{message_id}", day.unwrap_or_default()))
+    }
+
     /// Where a transfer is in the file, for a message.
     pub fn place(&self, transfer: &Transfer) -> String {
         format!("{} {}", if self.origin.is_some() { "transaction" } else { "row" }, transfer.row)
@@ -184,6 +192,7 @@ fn read_sheet(
             amount,
             reference: reference(text)?,
             not_before,
+            day: (not_before > Timestamp::ZERO).then(|| dates::local(not_before).date()),
             is_by_directory: cell(addresses)?.is_empty(),
             is_counted: false,
             was_marked: text != marked,

@@ -69,11 +69,10 @@ pub(crate) fn due_from(text: &str) -> Result<Timestamp, String> {
     }
 }
 
-/// The earliest moment that an XML time may mean. One with no offset may have been written in any zone.
-pub(crate) fn earliest(text: &str) -> Option<Timestamp> {
-    let text = text.trim();
-    let time = text.parse().or_else(|_| text.parse().and_then(|it| jiff::tz::offset(14).to_timestamp(it)));
-    time.ok().map(|it: jiff::Timestamp| Timestamp(it.as_microsecond().max(0) as u64))
+/// The moment that an XML time means. One with no offset is local time, and the later one if the clocks pass it twice.
+pub(crate) fn moment(text: &str) -> Option<Timestamp> {
+    let local = || TimeZone::system().to_ambiguous_timestamp(text.parse().ok()?).later().ok();
+    text.parse().ok().or_else(local).map(|it| Timestamp(it.as_microsecond().max(0) as u64))
 }
 
 /// A whole [`day`], or one moment: microseconds since 1970, or a time such as `2027-01-31 16:00` or `2027-01-31T16:00:00+01:00`.
@@ -118,7 +117,7 @@ fn zone() -> Result<TimeZone, String> {
 }
 
 /// A payer chooses its payment's date, so that may be beyond any calendar. In an unknown zone a time is shown as UTC, and says so.
-fn local(time: Timestamp) -> Zoned {
+pub(crate) fn local(time: Timestamp) -> Zoned {
     let time = time.0.try_into().ok().and_then(|micros| jiff::Timestamp::from_microsecond(micros).ok());
     time.unwrap_or(jiff::Timestamp::MAX).to_zoned(TimeZone::system())
 }

@@ -42,6 +42,12 @@ impl Faults {
         }
     }
 
+    /// Notes one that is shown however many there are, since the user is asked to vouch for it.
+    pub fn add_unabridged(&mut self, fault: impl std::fmt::Display) {
+        self.count += 1;
+        self.shown.push(fault.to_string());
+    }
+
     /// Fails if there are any.
     pub fn check(self) -> Result<(), Self> {
         if self.count == 0 { Ok(()) } else { Err(self) }

@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use serde::Deserialize;
-use tallyline_protocol::{Account, Currency, MAX_ISSUED_AHEAD, Timestamp, pasted};
+use tallyline_protocol::{Account, Currency, Timestamp, pasted};
 
 use crate::transfer::{reference, too_many};
 use crate::{Directory, Faults, MAX_TRANSFERS, Transfer, amounts, dates, quoted, xml};
@@ -15,6 +15,8 @@ const NOT_PROVIDED: &str = "NOTPROVIDED";
 pub(crate) struct Origin {
     pub message_name: String,
     pub message_id: String,
+    /// The text of `CreDtTm`.
+    pub created: String,
     /// Each `PmtInfId`, with its transactions' ids.
     pub groups: Vec<(String, Vec<Ids>)>,
 }
@@ -135,9 +137,8 @@ pub(crate) fn read(
     let Message { grp_hdr: header, pmt_inf: groups } = parse(&text)?;
     let (mut faults, mut transfers, mut rows) = (Faults::default(), Vec::new(), 1..);
     let message_id = header.msg_id.trim().to_owned();
-    // A time that is still to come shows only that its writer's clock or zone is wrong.
-    let made_at =
-        header.cre_dt_tm.as_deref().and_then(dates::earliest).filter(|&it| it <= now + MAX_ISSUED_AHEAD);
+    let created = header.cre_dt_tm.as_deref().unwrap_or_default().trim().to_owned();
+    let made_at = dates::moment(&created).unwrap_or_default();
     // They are counted for each payee, so that moving or removing one payee's transaction renames nobody else's.
     let mut unnamed = HashMap::<Account, usize>::default();
     let mut name =
@@ -155,7 +156,8 @@ pub(crate) fn read(
         }
         let checked = group.check(&groups[0], directory, payer, now).and_then(|due_from| {
             let own = &mut transfers[first..];
-            own.iter_mut().for_each(|it| it.not_before = due_from.max(made_at.unwrap_or_default()));
+            let day = group.date().get(..dates::DATE_BYTES).and_then(|it| it.parse().ok());
+            own.iter_mut().for_each(|it| (it.not_before, it.day) = (due_from.max(made_at), day));
             match own.len() == group.cdt_trf_tx_inf.len() {
                 true => check_totals(currency, own, &group.nb_of_txs, &group.ctrl_sum),
                 false => Ok(()),
@@ -170,7 +172,7 @@ pub(crate) fn read(
         .map_err(|fault| format!("GrpHdr: {fault}"))?;
     let ids =
         |group: Group| (group.pmt_inf_id, group.cdt_trf_tx_inf.into_iter().map(|it| it.pmt_id).collect());
-    let origin = Origin { message_name, message_id, groups: groups.into_iter().map(ids).collect() };
+    let origin = Origin { message_name, message_id, created, groups: groups.into_iter().map(ids).collect() };
     Ok((transfers, origin))
 }
 
@@ -209,6 +211,11 @@ fn check_totals(
 }
 
 impl Group {
+    fn date(&self) -> &str {
+        let When { text, dt, dt_tm } = &self.reqd_exctn_dt;
+        dt.as_ref().or(dt_tm.as_ref()).or(text.as_ref()).map_or("", |date| date.trim())
+    }
+
     /// Returns the time from which it may be paid.
     fn check(
         &self,
@@ -233,8 +240,7 @@ impl Group {
             }
             _ => {}
         }
-        let When { text, dt, dt_tm } = &self.reqd_exctn_dt;
-        let date = dt.as_ref().or(dt_tm.as_ref()).or(text.as_ref()).map_or("", |date| date.trim());
+        let date = self.date();
         let due_from = dates::due_from(date)?;
         if due_from > now {
             return Err(format!(
@@ -267,6 +273,7 @@ impl Transaction {
             amount: amounts::plain(currency, &money.amount)?,
             reference,
             not_before: Timestamp::ZERO,
+            day: None,
             is_by_directory: account.address().is_none(),
             is_counted,
             was_marked: false,

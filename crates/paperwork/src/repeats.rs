@@ -32,7 +32,8 @@ pub struct Earlier {
 /// Why a row may repeat a stray payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Likeness {
-    /// The directory names the row's payee, and the payment has the row's reference and amount. It may be of any age.
+    /// The directory names the row's payee, and the payment has the row's reference and amount. It may be of any age, and
+    /// nothing excuses it, since it is all that shows an unchanged file to be paid once the directory has changed.
     Reference,
     /// The payment is recent, and has the row's payee and amount.
     Amount,
@@ -45,12 +46,8 @@ pub enum Likeness {
 pub struct Repeats<'a> {
     batch: &'a Batch,
     recent_since: Timestamp,
-    /// No earlier payment counts at all.
-    new_since: Timestamp,
-    /// The payee and reference of each row.
-    bills: HashSet<(Account, &'a [u8])>,
-    /// The same for the rows that have a [former reference](Transfer::former_reference).
-    former_bills: HashSet<(Account, Vec<u8>)>,
+    /// The payee of each row, with the appearance of its reference and of any [former one](Transfer::former_reference).
+    bills: HashSet<(Account, Vec<u8>)>,
     strays: Vec<Earlier>,
     /// The places in `strays` of the recent ones. It has an entry for each row's payee.
     by_payee: HashMap<Account, Vec<usize>>,
@@ -59,13 +56,14 @@ pub struct Repeats<'a> {
 }
 
 /// What stays of a row's reference whatever the directory says. A count of one payee's transactions does not.
-fn stem(row: &Transfer) -> &[u8] {
+fn stem(row: &Transfer) -> Vec<u8> {
     let reference = unmarked(&row.reference);
-    if row.is_counted { without_count(reference) } else { reference }
+    if row.is_counted { without_count(&reference).to_vec() } else { reference }
 }
 
-fn unmarked(reference: &Reference) -> &[u8] {
-    reference.as_bytes().strip_prefix(b"'").unwrap_or(reference.as_bytes())
+/// The appearance of a reference without the apostrophe that may mark it as text.
+fn unmarked(reference: &Reference) -> Vec<u8> {
+    reference.as_bytes().strip_prefix(b"'").and_then(Reference::new).unwrap_or(*reference).appearance()
 }
 
 fn without_count(reference: &[u8]) -> &[u8] {
@@ -73,39 +71,40 @@ fn without_count(reference: &[u8]) -> &[u8] {
 }
 
 impl<'a> Repeats<'a> {
-    /// Payments are recent from [`REPEAT_WINDOW`] before `now`. With `new_since`, they are recent from then, and no others count.
+    /// Payments are recent from [`REPEAT_WINDOW`] before `now`. With `new_since`, they are recent from then.
     pub fn new(batch: &'a Batch, now: Timestamp, new_since: Option<Timestamp>) -> Self {
         let rows = || batch.transfers.iter();
-        let former = |row: &Transfer| Some((row.payee, row.former_reference()?.as_bytes().to_vec()));
+        let names = |row: &Transfer| {
+            let payee = row.payee;
+            row.former_reference().into_iter().chain([row.reference]).map(move |it| (payee, it.appearance()))
+        };
         let by_directory = rows().filter(|row| row.is_by_directory);
         Self {
             batch,
             recent_since: new_since
                 .unwrap_or(Timestamp(now.0.saturating_sub(REPEAT_WINDOW.as_micros() as u64))),
-            new_since: new_since.unwrap_or_default(),
-            bills: rows().map(|row| (row.payee, row.reference.as_bytes())).collect(),
-            former_bills: rows().filter_map(former).collect(),
+            bills: rows().flat_map(names).collect(),
             strays: Vec::new(),
             by_payee: rows().map(|row| (row.payee, Vec::new())).collect(),
-            by_reference: by_directory.map(|row| ((stem(row).to_vec(), row.amount), Vec::new())).collect(),
+            by_reference: by_directory.map(|row| ((stem(row), row.amount), Vec::new())).collect(),
         }
     }
 
-    /// Takes one of the payer's payments. They may come in any order.
-    pub fn handle(&mut self, payment: Earlier) {
+    /// Takes one of the payer's payments. They may come in any order. One that `was_a_row` of this file is recent at any age.
+    pub fn handle(&mut self, payment: Earlier, was_a_row: bool) {
         let Earlier { payee, amount, issued_at, ref reference, .. } = payment;
-        if issued_at < self.new_since
-            || self.bills.contains(&(payee, reference.as_bytes()))
-            || self.former_bills.contains(&(payee, reference.as_bytes().to_vec()))
-        {
+        if self.bills.contains(&(payee, reference.appearance())) {
             return;
         }
         let (place, mut is_alike) = (self.strays.len(), false);
-        if let Some(places) = self.by_payee.get_mut(&payee).filter(|_| issued_at >= self.recent_since) {
+        if let Some(places) =
+            self.by_payee.get_mut(&payee).filter(|_| was_a_row || issued_at >= self.recent_since)
+        {
             places.push(place);
             is_alike = true;
         }
-        for stem in [unmarked(reference), without_count(unmarked(reference))] {
+        let reference = unmarked(reference);
+        for stem in [&reference[..], without_count(&reference)] {
             if let Some(places) = self.by_reference.get_mut(&(stem.to_vec(), amount)) {
                 places.push(place);
                 is_alike = true;
@@ -140,13 +139,17 @@ impl<'a> Repeats<'a> {
         let is_made_again = rows().any(|(_, row)| of_amount.contains_key(&(row.payee, row.amount)))
             || of_payee.len() >= LEAST_PAYEES.max(self.by_payee.len() / 2 + 1);
         let likeness = |row: &Transfer| {
-            let moved =
-                row.is_by_directory.then(|| of_reference.get(&(stem(row).to_vec(), row.amount))).flatten();
+            let moved = row.is_by_directory.then(|| of_reference.get(&(stem(row), row.amount))).flatten();
             (moved.map(|&it| (Likeness::Reference, it)))
                 .or_else(|| Some((Likeness::Amount, *of_amount.get(&(row.payee, row.amount))?)))
                 .or_else(|| Some((Likeness::Payee, *of_payee.get(&row.payee).filter(|_| is_made_again)?)))
         };
         rows().filter_map(|(at, row)| Some((at, likeness(row)?))).collect()
+    }
+
+    /// The recent stray payments to this payee.
+    pub fn recent_to(&self, payee: Account) -> impl Iterator<Item = &Earlier> {
+        self.by_payee.get(&payee).into_iter().flatten().map(|&at| &self.strays[at])
     }
 
     /// The payments that [`Self::find`] may ask about.

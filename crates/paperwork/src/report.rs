@@ -153,5 +153,10 @@ fn origin_of_a_sheet(batch: &Batch) -> Origin {
         end_to_end_id: String::from_utf8_lossy(it.reference.as_bytes()).into_owned(),
     };
     let groups = vec![("NOTPROVIDED".to_owned(), batch.transfers.iter().map(ids).collect())];
-    Origin { message_name: "CSV".to_owned(), message_id: "NOTPROVIDED".to_owned(), groups }
+    Origin {
+        message_name: "CSV".to_owned(),
+        message_id: "NOTPROVIDED".to_owned(),
+        created: String::new(),
+        groups,
+    }
 }

@@ -1,5 +1,6 @@
 //! One payment of a file, and the limits that every kind of file shares.
 
+use jiff::civil::Date;
 use tallyline_protocol::{Account, Amount, Reference, Timestamp, pasted};
 
 use crate::quoted;
@@ -18,9 +19,10 @@ pub struct Transfer {
     pub amount: Amount,
     /// What for. It is never empty.
     pub reference: Reference,
-    /// When its file was made or its day of execution began, whichever is later. Zero if the file says neither. A payment from
-    /// before then may have been for another bill with the same name.
+    /// When its file says that it was made or its day of execution began, whichever is later. Zero if the file says neither.
     pub not_before: Timestamp,
+    /// Its day of execution, as the file spells it.
+    pub(crate) day: Option<Date>,
     /// Whether only the directory names its payee. An earlier run may then have paid it to another address.
     pub(crate) is_by_directory: bool,
     /// Whether its reference is the message's id and a count of its payee's transactions.

@@ -531,13 +531,10 @@ fn likenesses(
     let mut repeats = Repeats::new(&batch, NOW, new_since);
     for &(payee, amount, text, age_h) in paid {
         let (reference, issued_at) = (Reference::new(text.as_bytes()).unwrap(), hours_ago(age_h));
-        repeats.handle(Earlier {
-            id: PaymentId([7; 32]),
-            payee,
-            amount: Amount(amount),
-            reference,
-            issued_at,
-        });
+        repeats.handle(
+            Earlier { id: PaymentId([7; 32]), payee, amount: Amount(amount), reference, issued_at },
+            false,
+        );
     }
     let places = Vec::from_iter(0..batch.transfers.len());
     assert!(repeats.find(&places, |_| false).is_empty(), "a payment that is dead or has gone back counts");
@@ -596,12 +593,28 @@ fn a_row_by_iban_may_repeat_a_payment_of_any_age_to_an_address_that_the_director
         (&unnamed, None, (former, 123_450, "M2/1", 9000), None),
         (sheet, None, (former, 123_451, "März", 0), None),
         (sheet, None, (former, 123_450, "April", 0), None),
-        (sheet, Some(hours_ago(1)), (former, 123_450, "März", 2), None),
+        (sheet, Some(hours_ago(1)), (former, 123_450, "März", 2), moved),
         (sheet, Some(hours_ago(3)), (former, 123_450, "März", 2), moved),
         (sheet, None, (ann, 123_450, "März", 0), None),
         ("address,amount_minor,reference\nANN,123450,März\n", None, (former, 123_450, "März", 0), None),
     ] {
         assert_eq!(likenesses(file, new_since, &[paid])[0], expected, "{paid:?} {file}");
+    }
+}
+
+#[test]
+fn no_spelling_age_or_option_lets_a_changed_directory_pay_a_row_again() {
+    let former = Sample::new(1, 6).account(3);
+    for (paid, row) in
+        [("4711", "4711"), ("004711", "4711"), ("4711", "'004711"), ("'007", "7"), ("wage  1", "Wage 1")]
+    {
+        for new_since in [None, Some(NOW), Some(hours_ago(10_000))] {
+            for age_h in [1, 9000] {
+                let file = format!("iban;amount_minor;reference\nDE02;7;{row}\n");
+                let found = likenesses(&file, new_since, &[(former, 7, paid, age_h)]);
+                assert_eq!(found, [Some(Likeness::Reference)], "{paid} {row} {new_since:?} {age_h}");
+            }
+        }
     }
 }
 
@@ -614,8 +627,8 @@ fn a_row_knows_from_when_it_can_have_been_paid() {
         (pain001(), day("2027-01-01")),
         (made("2026-12-20T10:00:00Z"), day("2027-01-01")),
         (made("2027-01-10T10:00:00+01:00"), time("2027-01-10T09:00:00Z")),
-        (made("2027-01-10T15:00:00.5"), time("2027-01-10T01:00:00.5Z")),
-        (made("2027-03-01T10:00:00Z"), day("2027-01-01")),
+        (made("2027-01-10T15:00:00.5"), time("2027-01-10 15:00:00.5")),
+        (made("2027-03-01T10:00:00Z"), time("2027-03-01T10:00:00Z")),
         (made("soon"), day("2027-01-01")),
         (sheet("2027-01-02"), day("2027-01-02")),
         (sheet("01/02/2026"), day("2026-01-02")),

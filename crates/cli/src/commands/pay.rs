@@ -60,9 +60,12 @@ pub struct Args {
     #[arg(long, value_name = "N", requires = "batch", value_parser = crate::typed::amount)]
     total: Option<u64>,
     /// When the batch was first prepared, such as 2027-01-31T16:00:00+01:00. A batch is refused if a row may repeat a payment
-    /// under another name, and with this only payments from then on count [default: those of the last five days]
+    /// to its payee in other words, and with this only payments from then on count [default: those of the last five days]
     #[arg(long, value_name = "TIME", requires = "batch", value_parser = |text: &str| dates::span(text).map(|it| it.start))]
     new_since: Option<Timestamp>,
+    /// The batch is a new export of bills that are paid, so count those payments. The refusal gives the code, which fits one file
+    #[arg(long, value_name = "CODE", requires = "batch")]
+    same_bills: Option<String>,
     #[command(flatten)]
     paying: Paying,
 }
@@ -74,10 +77,22 @@ impl Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { to, amount, reference, request, within_s, batch, report, directory, total, new_since, paying } =
-        args;
+    let Args {
+        to,
+        amount,
+        reference,
+        request,
+        within_s,
+        batch,
+        report,
+        directory,
+        total,
+        new_since,
+        same_bills,
+        paying,
+    } = args;
     if let Some(batch) = batch {
-        let options = Options { within: within_s.map(Duration::from_secs), total, new_since };
+        let options = Options { within: within_s.map(Duration::from_secs), total, new_since, same_bills };
         return batch::run(&paying, Files { batch, directory, report }, options).await;
     }
     let (started, network) = (Instant::now(), paying.location.network()?);

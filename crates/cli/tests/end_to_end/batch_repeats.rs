@@ -24,7 +24,7 @@ impl Rig {
 
 /// The option that a refusal offers as the way to go on.
 fn way_on(refusal: &str) -> &str {
-    refusal[refusal.find("--new-since").expect(refusal)..].lines().next().unwrap()
+    refusal[refusal.find("add --").expect(refusal) + "add ".len()..].lines().next().unwrap()
 }
 
 #[test]
@@ -66,6 +66,26 @@ fn new_since_lets_a_new_bill_pass_and_still_guards_its_rerun() {
         rig.run(&soon).expect(code);
     }
     rig.assert_spendable("alice", START - 15);
+}
+
+#[test]
+fn new_since_excuses_only_payments_that_the_refusal_named() {
+    let rig = Rig::whole();
+    let rows = |word: &str| String::from_iter((1..=30).map(|it| format!("BOB,{it},{word} {it}.\n")));
+    rig.pay("--amount 30 --reference early").expect(0);
+    rig.pay("--amount 40 --reference rent").expect(0);
+    rig.write_wages(0, &rows("wage"));
+    rig.run(&format!("{PAY} --new-since {}", SystemClock.now().0)).expect(0);
+    let refusal = rig.pay_rows(&(rows("bonus") + "BOB,40,rent\n"), 2);
+    for named in (1..=30).map(|it| format!("\"wage {it}.\"")).chain(["\"early\"".to_owned()]) {
+        assert!(refusal.contains(&named), "{named}: {refusal}");
+    }
+    let line = format!("{PAY} {}", way_on(&refusal));
+    rig.run(&line).expect(0);
+    // The rent was paid before that time, but as a row of this file it was never named.
+    rig.write_wages(0, &(rows("bonus") + "BOB,40,Miete\n"));
+    assert!(rig.run(&line).expect(2).stderr.contains("for \"rent\""));
+    rig.assert_spendable("alice", START - 70 - 2 * 465);
 }
 
 #[test]
@@ -166,12 +186,18 @@ fn a_new_file_with_an_old_reference_is_not_reported_as_paid() {
         assert_eq!(rig.run(PAY).json()["paid_before"], paid_before);
     }
     export("February");
+    let mut for_february = String::new();
     for from in ["alice", "laptop"] {
         let line = PAY.replace("alice", from);
         let refusal = rig.run(&line).expect(2).stderr;
         assert!(refusal.contains("from before this file was made"), "{refusal}");
-        assert_eq!(rig.run(&format!("{line} {}", way_on(&refusal))).json()["paid_before"], 1);
+        for_february = format!("{line} {}", way_on(&refusal));
+        for line in [&for_february, &line] {
+            assert_eq!(rig.run(line).json()["paid_before"], 1);
+        }
     }
+    export("March");
+    rig.run(&for_february).expect(2);
     rig.assert_spendable("alice", START - 7);
 }
 

@@ -1,21 +1,24 @@
 //! `tallyline pay --batch`: checks a whole file of payments, and then makes each of them once.
 //!
-//! Nothing here remembers how far a batch has got. The wallet knows each bill by its payee and reference, so the command can be
+//! Nothing here remembers which rows are paid. The wallet knows each bill by its payee and reference, so the command can be
 //! killed at any moment and run again.
 
 mod files;
 mod repeats;
+mod sightings;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 pub use files::{Files, withdraw_named_report};
 use files::{read, refusal};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use repeats::Guard;
 use serde_json::json;
+use sha2::{Digest, Sha256};
+use sightings::Sightings;
 use tallyline_paperwork::report::Status;
 use tallyline_paperwork::{Batch, Directory, Faults, amounts};
 use tallyline_protocol::{Currency, MAX_RUN_BILLS, Network, Reference, Retry, Timestamp};
@@ -39,6 +42,7 @@ pub struct Options {
     pub within: Option<Duration>,
     pub total: Option<u64>,
     pub new_since: Option<Timestamp>,
+    pub same_bills: Option<String>,
 }
 
 /// A batch, and where each of its payments stands.
@@ -71,7 +75,8 @@ fn with_payments(places: &[usize], known: &[Known]) -> impl Iterator<Item = (usi
     places.iter().zip(known).filter_map(|(&at, known)| Some((at, (*known.as_ref().ok()?)?)))
 }
 
-pub async fn run(paying: &Paying, files: Files, Options { within, total, new_since }: Options) -> Result<()> {
+pub async fn run(paying: &Paying, files: Files, options: Options) -> Result<()> {
+    let Options { within, total, new_since, same_bills } = options;
     files.withdraw_report()?;
     let (began, network) = (Instant::now(), paying.location.network()?);
     let currency = network.currency();
@@ -80,22 +85,33 @@ pub async fn run(paying: &Paying, files: Files, Options { within, total, new_sin
         None => Directory::default(),
     };
     let payer = tallyline_wallet::Identity::load(&paying.location.folder())?.account();
-    let batch = Batch::read(&read(&files.batch)?, currency, &directory, payer, SystemClock.now(), total)
+    let bytes = read(&files.batch)?;
+    let batch = Batch::read(&bytes, currency, &directory, payer, SystemClock.now(), total)
         .map_err(|faults| refusal(&files.batch, faults))?;
+    let code = hex::encode(&Sha256::digest(bytes)[..6]);
 
     let wallet = paying.open(&network).await?;
     // A run that had the wallet until now may have written one.
     files.withdraw_report()?;
+    let folder = paying.location.folder();
+    let no_notes = || {
+        format!(
+            "nothing was paid this time, since the file `sightings` in {} cannot be used",
+            folder.display()
+        )
+    };
+    let sightings = Sightings::open(&folder, &batch, new_since).with_context(no_notes)?;
     let mut payroll = Payroll {
         wallet: &wallet,
         batch: &batch,
-        guard: Guard::new(&wallet, &batch, new_since),
+        guard: Guard::new(&wallet, &batch, sightings, new_since, code, same_bills.as_deref()),
         former: BTreeSet::new(),
         within,
         statuses: Vec::new(),
         checked_with: wallet.learned(),
     };
     payroll.check(&files).await?;
+    payroll.guard.note().with_context(no_notes)?;
     let was_signed = Vec::from_iter(payroll.statuses.iter().map(|it| !matches!(it, Status::Unknown(_))));
     payroll.pay(paying.sending.patience_beyond(within.unwrap_or_default())).await;
     // A wallet from a backup finds an earlier run's payments only while it pays.
@@ -166,16 +182,16 @@ impl Payroll<'_> {
         self.checked_with = wallet.learned();
         let (balance, mut faults, mut barred, mut due) =
             (wallet.balance(), Faults::default(), Faults::default(), 0);
-        let (known, mut repeats) = self.foresee(&Vec::from_iter(0..batch.transfers.len())).await?;
+        self.guard.forget_advice();
+        let (known, repeats) = self.foresee(&Vec::from_iter(0..batch.transfers.len())).await?;
         self.statuses.clear();
         for (at, (transfer, known)) in batch.transfers.iter().zip(known).enumerate() {
             let place = || batch.place(transfer);
-            let repeat = repeats.remove(&at);
-            match (&known, &repeat) {
-                (Err(why @ Declined::Barred(_)), _) => barred.add(format_args!("{}: {why}", place())),
-                (Err(why), _) => faults.add(format_args!("{}: {why}", place())),
-                (Ok(_), Some(why)) => faults.add(format_args!("{}: {why}", place())),
-                (Ok(_), None) => {}
+            let repeat = repeats.get(&at);
+            match &known {
+                Err(why @ Declined::Barred(_)) => barred.add(format_args!("{}: {why}", place())),
+                Err(why) => faults.add(format_args!("{}: {why}", place())),
+                Ok(_) => {}
             }
             self.statuses.push(
                 match known.unwrap_or_default().filter(|it| repeat.is_none() || it.state.is_open()) {
@@ -188,6 +204,12 @@ impl Payroll<'_> {
                 },
             );
         }
+        // An option is offered only beside all that it would excuse, and a row that the wallet declines has not been compared.
+        let are_all_compared = faults.clone().check().is_ok() && barred.clone().check().is_ok();
+        for (&at, why) in &repeats {
+            faults.add_unabridged(format_args!("{}: {why}", batch.place(&batch.transfers[at])));
+        }
+        self.guard.advice().filter(|_| are_all_compared).for_each(|it| faults.add_unabridged(it));
         let available = u128::from(balance.spendable.0) + u128::from(balance.returning.0);
         Ok(match (faults.check(), barred.check(), wallet.refusal_by_bank()) {
             (Err(faults), ..) => Some(Objection::File(faults)),
