@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use tallyline_audit::SavedCut;
 use tallyline_paperwork::report;
 use tallyline_protocol::{ProofFile, pasted};
 use tallyline_service::{load_network, write_atomic};
@@ -22,6 +23,9 @@ pub enum Kind {
     QrCode,
     Draft,
     Network,
+    Cut,
+    /// An audit's table of payments.
+    Listing,
 }
 
 impl Kind {
@@ -31,6 +35,8 @@ impl Kind {
             Self::QrCode => "SVG picture",
             Self::Draft => "amendment",
             Self::Network => "network file",
+            Self::Cut => "cut",
+            Self::Listing => "audit's listing",
         }
     }
 
@@ -42,6 +48,10 @@ impl Kind {
             Self::QrCode => says("<svg"),
             Self::Draft => says("\"amendment\""),
             Self::Network => load_network(path).is_ok(),
+            Self::Cut => SavedCut::read(path).is_ok(),
+            Self::Listing => {
+                head.starts_with(b"id,state,") || (head.starts_with(b"{\"") && says("\"id\":\""))
+            }
         }
     }
 }

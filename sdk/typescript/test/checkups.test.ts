@@ -42,10 +42,14 @@ describe("a phone", { timeout: 5 * PATIENCE_MS }, () => {
       fetched.calls
         .map(({ arguments: [url] }) => String(url))
         .filter((url) => nodes.some(({ http }) => url.startsWith(`${http}/`)));
-    return async (work: (wallet: Wallet) => Promise<unknown>) => {
+    const bankHasAnswered = async () => {
+      await eventually("the bank is asked", () => sentTo([devnet.network.bank(0)]).length > 0);
+      await Promise.allSettled(fetched.calls.map((it) => it.result));
+    };
+    return async (work: (wallet: Wallet, bankHasAnswered: () => Promise<void>) => Promise<unknown>) => {
       fetched.resetCalls();
       const wallet = await devnet.wallet(key, { ...options, journal: inMemory(lines) });
-      await work(wallet).finally(() => wallet.close());
+      await work(wallet, bankHasAnswered).finally(() => wallet.close());
       return { bank: sentTo([devnet.network.bank(0)]), archives: sentTo(devnet.network.archives) };
     };
   }
@@ -146,8 +150,9 @@ describe("a phone", { timeout: 5 * PATIENCE_MS }, () => {
     await launch(paying(3n));
     await devnet.order("PUT", `${accountOf(0, key.publicKey)}/deposits/second`, { amount: "100" });
     deepEqual((await launch(paying(3n))).bank, []);
-    const last = await launch(async (wallet) => {
+    const last = await launch(async (wallet, bankHasAnswered) => {
       await paying(3n)(wallet);
+      await bankHasAnswered();
       await new Promise((resolve) => setTimeout(resolve, 2000));
     });
     equal(last.bank.length, 1);

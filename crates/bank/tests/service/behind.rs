@@ -146,7 +146,8 @@ async fn reads_that_come_together_share_a_poll_and_one_that_wants_no_poll_causes
     let rig = Rig::start().await;
     rig.until(0, |state| state.horizon.is_none()).await;
     let polls = || std::mem::take(&mut rig.archives[1].lock().polls);
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    // A poll that an earlier read began may still be on its way. Polls go one at a time, so none is once a later read has had its own.
+    rig.state(0).await.unwrap();
     polls();
     let at_once = call::<AccountState>(rig.http.get(rig.url(0) + "?fresh=false"), PATIENCE).await.unwrap();
     assert_eq!((at_once.horizon.is_some(), polls()), (true, 0));

@@ -20,6 +20,7 @@ use tokio::runtime::Runtime;
 use crate::exit::Usage;
 use crate::log_source::{Fetched, LogSource, LogSources, with_progress};
 use crate::overdue::ArchiveLookups;
+use crate::result_file::{Kind, ResultFile};
 use crate::statements::StatementFolder;
 
 const PROOFS_AT_ONCE: usize = 1024;
@@ -145,6 +146,11 @@ struct ShortLog {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    for (path, kind) in
+        [(&args.save_cut, Kind::Cut), (&args.jsonl, Kind::Listing), (&args.csv, Kind::Listing)]
+    {
+        path.as_deref().map(|path| ResultFile::claim(path, kind)).transpose()?;
+    }
     let network = args.sources.network(&args.network)?;
     let statements = args.cut.as_deref().filter(|it| it.is_dir()).map(StatementFolder::open).transpose()?;
     let given: Option<Cut> = match &statements {

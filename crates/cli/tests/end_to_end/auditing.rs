@@ -23,6 +23,19 @@ fn once_caught_up(attempt: impl Fn() -> Ran) -> Value {
 }
 
 #[test]
+fn an_audit_replaces_its_own_earlier_files_and_no_other() {
+    let rig = Rig::bare();
+    rig.stamp_at(0..6, rig.payment(0, 10));
+    let notes = rig.devnet.dir().join("notes");
+    fs::write(&notes, "mine").unwrap();
+    for option in ["--save-cut", "--jsonl", "--csv"] {
+        (0..2).for_each(|_| drop(audit(&rig, &format!("{option} own{option}")).expect(0)));
+        assert!(audit(&rig, &format!("{option} notes")).expect(2).stderr.contains("is not replaced"));
+    }
+    assert_eq!(fs::read_to_string(notes).unwrap(), "mine");
+}
+
+#[test]
 fn one_cut_gives_one_digest_from_every_source() {
     let mut rig = Rig::without_banks();
     let [first, second] = [rig.payment(0, 10), rig.payment(10, 10)];

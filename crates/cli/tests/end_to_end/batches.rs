@@ -151,23 +151,28 @@ fn a_wallet_lists_money_in_and_out_with_dates() {
 
 #[test]
 fn no_device_calls_a_bill_unpaid_that_is_live_or_may_be_paid() {
-    let mut rig = Rig::whole();
-    rig.wallet("alice", "balance");
-    rig.write_wages(3, "");
-    ["laptop", "backup"].into_iter().for_each(|name| rig.add_device(name));
     let one = "pay --dir . --from alice --json --to bob --amount 2 --reference wage-0";
     let from =
         |rig: &Rig, name, line: &str| rig.run(&(line.replace("alice", name) + " --timeout-s 1")).expect(1);
-
-    rig.kill(Role::Validator, 0..2);
-    eventually("the laptop hears of the payments", || {
-        from(&rig, "alice", PAY);
-        (rig.wallet("laptop", "balance")[0]["in_flight"] == 6).then_some(())
+    // Ten seconds into an outage the archives show a wallet nothing more. A network on which the laptop had not asked by then is of
+    // no use here, whatever it said.
+    let (mut rig, said) = eventually("the laptop asks while the archives answer", || {
+        let mut rig = Rig::whole();
+        rig.wallet("alice", "balance");
+        rig.write_wages(3, "");
+        ["laptop", "backup"].into_iter().for_each(|name| rig.add_device(name));
+        rig.kill(Role::Validator, 0..2);
+        let archives_answer = || (0..3).all(|it| rig.readiness(rig.node(Role::Archive.node(it))).is_ok());
+        eventually("the laptop hears of the payments", || {
+            from(&rig, "alice", PAY);
+            (rig.wallet("laptop", "balance")[0]["in_flight"] == 6 || !archives_answer()).then_some(())
+        });
+        from(&rig, "laptop", PAY);
+        let said: serde_json::Value = serde_json::from_str(&from(&rig, "laptop", one).stdout).unwrap();
+        archives_answer().then_some((rig, said))
     });
-    from(&rig, "laptop", PAY);
     let report = fs::read_to_string(rig.devnet.dir().join("paid.csv")).unwrap();
     assert_eq!(rig.reported("pending"), 3, "{report}");
-    let said: serde_json::Value = serde_json::from_str(&from(&rig, "laptop", one).stdout).unwrap();
     assert!(said["error"] == "timed_out" && report.contains(said["id"].as_str().unwrap()), "{said}");
 
     rig.kill(Role::Archive, 0..3);
