@@ -12,6 +12,10 @@ MOVING = ("waits", "landlord", "limited")
 TAKINGS = 12
 
 
+def only_id(payments: list[Json]) -> object:
+    return payments[0]["id"] if len(payments) == 1 else None
+
+
 def answers(net: Devnet, facts: Json) -> Json:
     found: Json = {}
     moving = [facts["accounts"][name] for name in MOVING]
@@ -21,7 +25,9 @@ def answers(net: Devnet, facts: Json) -> Json:
     for name in ("bob", "counter"):
         found[f"{name}: takings"] = net.wallet(name, "wallet", "watch", "--count", TAKINGS)
     for label in ("sold", "expired", "open"):
-        found[f"request {label}"] = net.wallet("bob", "request", "--amount", 500, "--reference", label)
+        lines = net.wallet("bob", "request", "--amount", 500, "--reference", label)
+        # The recorded answers name a sale's payment, which is now the only one in a list.
+        found[f"request {label}"] = [{"id": only_id(it.get("payments", []))} | it for it in lines]
     for bank, name in enumerate(("alice", "bob")):
         period = f"statement?from=0&to={facts['until']}"
         for path in (period, f"accounts/{facts['accounts'][name]}/{period}"):

@@ -19,7 +19,7 @@ import {
 import { Proof, proofFile } from "../src/protocol/proof.js";
 import { noteWriters } from "../src/wallet/wallet.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
-import { liar, says } from "./liar.js";
+import { isPayment, liar, says } from "./liar.js";
 
 type Page = { proofs: string[]; more: boolean };
 
@@ -45,6 +45,7 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
   /** A real archive, whose pages of proofs are changed. */
   const changing = (t: TestContext, change: (page: Page) => Promise<Page>) =>
     liar(t, async (response, body) => {
+      if (isPayment(response)) return says(503, { code: "catching_up" })(response);
       const path = response.req.url ?? "";
       const say = await call<Page>(devnet.node("archive", 0).http, path, {
         body: body ? JSON.parse(body) : undefined,

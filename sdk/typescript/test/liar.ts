@@ -22,6 +22,10 @@ export async function liar(t: TestContext, answer: (response: ServerResponse, bo
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
+/** Whether a request carries a payment, whose body is no JSON. A wallet that is late sends that to an archive too. */
+export const isPayment = (response: ServerResponse) =>
+  response.req.url?.startsWith("/v1/payments?attempt") ?? false;
+
 export const says = (status: number, body: unknown) => (response: ServerResponse) =>
   response.writeHead(status).end(body instanceof Uint8Array ? body : JSON.stringify(body));
 

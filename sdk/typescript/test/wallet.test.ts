@@ -29,7 +29,7 @@ import { treasuryOf } from "../src/protocol/account.js";
 import { paymentId } from "../src/protocol/payment.js";
 import { proofFile } from "../src/protocol/proof.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS, promisedMs, TALLYLINE } from "./devnet.js";
-import { EMPTY, liar, says } from "./liar.js";
+import { EMPTY, isPayment, liar, says } from "./liar.js";
 
 describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   let devnet: Devnet;
@@ -601,6 +601,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     let hasLostIt = false;
     const archive = await liar(t, async (response, body) => {
       const { url = "", method = "GET" } = response.req;
+      if (isPayment(response)) return says(503, { code: "catching_up" })(response);
       if (!hasLostIt) return says(200, { ...EMPTY, state: "confirmed" })(response);
       const request = method === "POST" ? { body: JSON.parse(body) } : {};
       says(200, await call(devnet.node("archive", 0).http, url, request).catch(() => EMPTY))(response);
@@ -730,7 +731,8 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   test("cancels a payment that was only prepared with no archive, and shows it to nobody", async (t) => {
     const shown: string[] = [];
     const spy = await liar(t, (response, body) => {
-      shown.push(Buffer.from(JSON.parse(body || "{}").payment ?? "", "base64").toString("latin1"));
+      const inJson = () => Buffer.from(JSON.parse(body || "{}").payment ?? "", "base64").toString("latin1");
+      shown.push(isPayment(response) ? body : inJson());
       says(404, { code: "unknown_payment" })(response);
     });
     const slow = await liar(t, async (response, body) => {
