@@ -103,6 +103,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Overload
 
+- [One retry rule with a bound](overload/one-retry-rule.md): what replaced the lease, its counts, and what to do next. It supersedes the wallets' side of the entries below.
 - [Refusing before TLS](overload/the-gate.md): one gate for every port, which lets begun work go first.
 - [Holding payments through an outage](overload/holding.md)
 - [Checking a held payment](overload/checks.md)

@@ -20,8 +20,8 @@ pub struct CourierOptions {
     /// Whether to end a payment with [`Outcome::Overlaps`]. That suits a load generator, which signs double spends. A wallet
     /// goes on, and withdraws the payment once an archive has proved its fate.
     pub stop_on_overlaps: bool,
-    /// Whether to go straight to the validators when a payment cannot [rely on the gateways](crate::retry::relies_on_gateways). That is
-    /// one more route, numbered after the others. An overload does not bring it into use while the backlog gets proofs.
+    /// Whether to go past the gateways when none helps: straight to the validators, which is one more route, numbered after the others.
+    /// A courier that dials on demand tries the archives first.
     pub last_resort: bool,
     /// Whether what befalls one payment may choose another's route. The simulator turns it off where one courier stands for many wallets.
     pub compares_routes: bool,
@@ -102,7 +102,7 @@ pub enum Outcome {
     Overlaps,
     /// A gateway says the same, to a courier that does not [stop on that](CourierOptions::stop_on_overlaps). It is time to ask an archive.
     Contested,
-    /// The gateways have not kept their promise, so it is time to ask the archives. It comes at most once, if it is
+    /// It is time to ask the archives: its second is over, and for a courier that dials on demand, there is a reason besides lateness. It comes at most once, if it is
     /// [asked for](CourierOptions::tells_overdue), and always before a proof that no gateway has brought.
     Overdue,
     /// A gateway says that validators refuse it for now, because of its bank. That proves nothing, and the courier goes on trying. It

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use tallyline_api::BINARY;
-use tallyline_api::gateway::{HoldQuery, SubmitQuery, failure, proof_of_death};
+use tallyline_api::gateway::{SubmitQuery, failure, proof_of_death};
 use tallyline_link::Backoff;
 use tallyline_protocol::wire::{self, Attempt, FromGateway, MAX_FRAME_BYTES};
 use tallyline_protocol::{Payment, ProofFile, ReceiptBatch, ServiceInfo};
@@ -45,17 +45,16 @@ async fn carry_until_failure(gateway: &ServiceInfo, line: &Line, queue: &mut Que
         .flat_map(|(attempt, payments)| stream::iter(payments).map(move |payment| Ok((attempt, payment))))
         .try_for_each_concurrent(MAX_REQUESTS, |(attempt, payment)| async move {
             // HTTP has no sign of life before the answer, so the route must not be taken for silent meanwhile.
-            line.shared.decide(|dispatcher, _| dispatcher.handle_alive(line.index));
-            post(gateway, attempt, false, &payment, line).await
+            line.shared.decide(|decider, _| decider.handle_alive(line.index));
+            post(gateway, attempt, &payment, line).await
         })
         .await
 }
 
-/// Submits one payment to a gateway or an archive, verifies the answer, and tells the dispatcher.
+/// Submits one payment to a gateway or an archive, verifies the answer, and tells the decider.
 pub(crate) async fn post(
     server: &ServiceInfo,
     attempt: Attempt,
-    hold: bool,
     payment: &Payment,
     line: &Line,
 ) -> Result<(), CallError> {
@@ -63,7 +62,6 @@ pub(crate) async fn post(
     let client = shared.http.get_or_try_init(async || client::new()).await?;
     let (network, id) = (&shared.network, payment.id(&shared.network));
     let request = client.post(format!("{}/v1/payments", server.http)).query(&SubmitQuery { attempt });
-    let request = request.query(&HoldQuery { hold, notice_after_ms: None });
     let request = request.header(CONTENT_TYPE, BINARY).header(ACCEPT, BINARY).body(wire::encode(payment));
     let proof = match client::open(request.timeout(2 * TIMEOUT)).await {
         Ok(answer) => client::body(answer, MAX_FRAME_BYTES).await?.into(),
@@ -71,7 +69,7 @@ pub(crate) async fn post(
             Some(proof) => proof.0,
             None => {
                 let failure = failure(&problem).ok_or(CallError::Refused(problem))?;
-                shared.decide(|dispatcher, now| dispatcher.handle_failures(now, index, vec![(id, failure)]));
+                shared.decide(|decider, now| decider.handle_failures(now, index, vec![(id, failure)]));
                 return Ok(());
             }
         },
@@ -82,7 +80,7 @@ pub(crate) async fn post(
         ProofFile::Packed(packed) => packed.unpack(network).map_err(malformed)?,
         ProofFile::Death(proof) => {
             let death = proof.verify(network).map_err(malformed)?;
-            shared.decide(|dispatcher, now| dispatcher.handle_death(now, index, death, proof));
+            shared.decide(|decider, now| decider.handle_death(now, index, death, proof));
             return Ok(());
         }
         _ => return Err(malformed("it is neither a receipt nor a proof of death")),

@@ -1,110 +1,62 @@
 //! The ways past the gateways: through an archive, or straight to the validators.
 //!
 //! Going straight takes a link to every validator, which is too much for each phone of a crowd. So a wallet's single payments go through
-//! one archive at a time, and straight only when archives fail them too.
+//! the archives, and straight only when those fail them too.
 
-use std::pin::pin;
-
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use tallyline_protocol::wire::{Attempt, LONGEST_BACKOFF};
-use tallyline_protocol::{PROMISED, Payment, random};
-use tallyline_relay::{OUTAGE, Relay};
-use tokio::sync::{Semaphore, mpsc};
+use tallyline_link::is_refusal_at_gate;
+use tallyline_protocol::wire::{Attempt, LONGEST_BACKOFF, LONGEST_RETRY_AFTER};
+use tallyline_protocol::{PROMISED, Payment};
+use tallyline_relay::Relay;
+use tallyline_service::client::CallError;
 use tokio::time::timeout;
 
 use crate::connection::{Line, Queue};
-use crate::http;
-use crate::retry::COPIES_IN_TIME;
 use crate::route::{pass_on_amendments, take_replies};
+use crate::{Setback, Shared, http};
 
-/// How many archives may have a new payment at once. One may hang.
-const ARCHIVES_AT_ONCE: usize = 2;
-
-/// How the dispatcher marks a [check](crate::retry::Lease). No other copy for the last resort has this mark.
-pub(crate) const CHECK: Attempt = Attempt::Retry;
-
-struct Way<'a> {
-    line: &'a Line,
-    first_archive: usize,
-    posts: Semaphore,
-    to_validators: mpsc::Sender<(Attempt, Vec<Payment>)>,
-}
-
-pub(crate) async fn run(line: &Line, mut queue: Queue) {
-    if !line.shared.is_on_demand {
-        return straight(line, queue).await;
-    }
-    let (to_validators, for_validators) = mpsc::channel(1);
-    let posts = Semaphore::new(ARCHIVES_AT_ONCE);
-    let way = Way { line, first_archive: random::value::<u8>().into(), posts, to_validators };
-    let carry_all = async {
-        let (mut number, mut copies, mut carried) = (0, 0, FuturesUnordered::new());
-        loop {
-            tokio::select! {
-                Some((attempt, payments)) = queue.recv() => {
-                    number += 1;
-                    copies += usize::from(attempt != CHECK);
-                    carried.push(way.carry(number, copies, attempt, payments));
-                }
-                Some(()) = carried.next() => {}
-                else => return,
+/// Posts a frame's payments to the archive that the line's number stands for.
+pub(crate) fn post(line: Line, (attempt, payments): (Attempt, Vec<Payment>)) {
+    let runtime = line.shared.runtime.clone();
+    runtime.spawn(line.hung_up.clone().run_until_cancelled_owned(async move {
+        for payment in payments {
+            if let Err(setback) = post_one(&line, attempt, &payment).await {
+                let id = payment.id(&line.shared.network);
+                line.shared.decide(|decider, now| {
+                    decider
+                        .wallet()
+                        .into_iter()
+                        .for_each(|it| it.handle_unanswered(now, line.index, id, setback));
+                });
             }
         }
-    };
-    tokio::join!(carry_all, straight(line, for_validators));
+    }));
 }
 
-impl Way<'_> {
-    /// Carries the frame with this number. So many `copies` have been no checks.
-    async fn carry(&self, number: usize, copies: usize, attempt: Attempt, payments: Vec<Payment>) {
-        let archive = self.first_archive + number;
-        if attempt == CHECK {
-            // Every waiting wallet sends these, so they never go straight.
-            for payment in &payments {
-                through_an_archive(self.line, archive, attempt, payment).await;
-            }
-            return;
+async fn post_one(line: &Line, attempt: Attempt, payment: &Payment) -> Result<(), Setback> {
+    let shared = &line.shared;
+    look_for_other_gateways(shared, payment);
+    let network = shared.amendments.get().map_or_else(|| shared.network.clone(), |it| it.network());
+    let (archives, number) = (&network.file().archives, line.index - shared.routes.len() - 1);
+    let archive = &archives[number.checked_rem(archives.len()).ok_or(Setback::Unreachable)?];
+    http::post(archive, attempt, payment, line).await.map_err(|error| {
+        tracing::debug!(archive = archive.name, %error, "cannot pay through an archive");
+        match error {
+            CallError::Unreachable(error) if is_refusal_at_gate(&error) => Setback::Overloaded,
+            _ => Setback::Unreachable,
         }
-        let alone = payments.first().copied().filter(|_| payments.len() == 1);
-        let go_straight = async { _ = self.to_validators.send((attempt, payments)).await };
-        let Some(payment) = alone else { return go_straight.await };
-        let mut posted = pin!(through_an_archive(self.line, archive, attempt, &payment));
-        let is_answered = if attempt == Attempt::Backlog {
-            // Archives may be cut off or lie, as gateways may, so the validators have their turn too.
-            posted.await && !copies.is_multiple_of(COPIES_IN_TIME)
-        } else {
-            let Ok(_post) = self.posts.try_acquire() else { return };
-            // A sound archive answers within this time, even in an outage.
-            match timeout(OUTAGE + PROMISED, &mut posted).await {
-                Ok(is_answered) => is_answered,
-                Err(_) => return tokio::join!(go_straight, posted).0,
-            }
-        };
-        if !is_answered {
-            go_straight.await;
-        }
-    }
+    })
 }
 
-/// Posts a copy to the archive with this number, or to the next if that one is out of reach. Says whether any has answered.
-async fn through_an_archive(line: &Line, number: usize, attempt: Attempt, payment: &Payment) -> bool {
-    let network = line.shared.amendments.get().map_or_else(|| line.shared.network.clone(), |it| it.network());
-    let archives = &network.file().archives;
-    // An archive holds nothing. But if it is told to, it asks the others for the proof even while it has no quorum, which is too much for a check.
-    let (attempt, hold) = if attempt == CHECK { (Attempt::Backlog, false) } else { (attempt, true) };
-    for step in 0..archives.len().min(COPIES_IN_TIME) {
-        let archive = &archives[(number + step) % archives.len()];
-        match http::post(archive, attempt, hold, payment, line).await {
-            Ok(()) => return true,
-            Err(error) => tracing::debug!(archive = archive.name, %error, "cannot pay through an archive"),
-        }
+/// If no gateway has helped two payments, the list may have changed. One is not enough, or each phone of a crowd would ask.
+fn look_for_other_gateways(shared: &Shared, payment: &Payment) {
+    let id = payment.id(&shared.network);
+    if shared.unserved.lock().replace(id).is_some_and(|earlier| earlier != id) {
+        shared.amendments.get().inspect(|it| it.canvass(LONGEST_RETRY_AFTER));
     }
-    false
 }
 
 /// Links to the validators take their seats for strangers, so these last only while copies keep coming.
-async fn straight(line: &Line, mut queue: Queue) {
+pub(crate) async fn straight(line: &Line, mut queue: Queue) {
     let shared = &line.shared;
     while let mut next @ Some(_) = queue.recv().await {
         tracing::info!("no gateway helps, so payments go straight to the validators");

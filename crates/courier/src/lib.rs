@@ -1,21 +1,19 @@
 //! Delivery alone: signed payments go in, and verified receipts and proofs of death come out.
 //!
-//! The [`Dispatcher`] decides. It sits behind one lock, which is never held while hashing, encoding or
-//! checking a receipt, so a submission reaches its link's queue on the caller's own thread, and each route
-//! verifies its receipts on a task of its own.
-//!
-//! It adds to the [retry rule](retry), though safety needs none of this. A wallet's courier dials on demand (`dialler`). If a link is out of reach, it uses
-//! that gateway's HTTP API. From an age of 400 ms, each copy that does not rely on the gateways also goes to the last resort (`last_resort`). It has 512
-//! backlog copies under way, the expired last, and more while their proofs come within 500 ms. They keep to one gateway for 4 s, so that they share
-//! votes. It sends no hedge to a gateway that has been slow or busy since the payment left.
+//! A [`Caller`] decides for a wallet, which dials on demand and follows the rule of an [`Errand`]. A [`Dispatcher`] decides for a server, which keeps every
+//! route connected. Either sits behind one lock, which is never held while hashing, encoding or checking a receipt, so a submission reaches its link's
+//! queue on the caller's own thread, and each route verifies its receipts on a task of its own. If a link is out of reach, that gateway's HTTP API is used.
 
 mod backlog;
+mod caller;
 mod connection;
+mod decider;
 mod delivery;
-mod dialler;
 mod dispatcher;
+mod errand;
 mod http;
 mod last_resort;
+mod parcel;
 pub mod retry;
 mod route;
 mod routes;
@@ -26,16 +24,19 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+pub use caller::{Caller, Order};
 use connection::{Frames, Line};
+use decider::Decider;
 pub use delivery::{
     Confirmed, Counts, CourierOptions, Dead, Delivery, Dialling, Outcome, Submission, VerifiedDeaths,
 };
-pub use dialler::LinkOrder;
 pub use dispatcher::Dispatcher;
+pub use errand::{Errand, Plan, Server, Setback, Step};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 pub use route::Route;
-use tallyline_protocol::wire::Failure;
+use tallyline_link::Call;
+use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{Network, PROMISED, Payment, PaymentId, Timestamp};
 use tallyline_relay::{INTERVAL, SLACK};
 use tallyline_service::amendments::Amendments;
@@ -78,6 +79,8 @@ struct Shared {
     connected: watch::Sender<usize>,
     has_earlier_timer: Notify,
     amendments: SetOnce<Amendments>,
+    /// The last payment that went to an archive.
+    unserved: Mutex<Option<PaymentId>>,
     /// Made when a server is first tried over HTTP.
     http: OnceCell<reqwest::Client>,
     /// The file that keeps the time of a handshake between launches, and the time that it has.
@@ -90,8 +93,8 @@ struct Shared {
 
 #[derive(Debug)]
 struct State {
-    dispatcher: Dispatcher,
-    /// The routes that have a task. The last resort is numbered after the others.
+    decider: Decider,
+    /// The routes that have a task. The way straight to the validators is numbered after the others.
     lines: HashMap<usize, Frames>,
     /// When the timers are next looked at.
     wakes_at: Option<Timestamp>,
@@ -126,9 +129,9 @@ impl Courier {
     ) -> (Self, Deliveries) {
         let (news, received) = mpsc::unbounded_channel();
         let (max_in_flight, is_on_demand) = (options.max_in_flight, options.dialling != Dialling::Always);
-        let dispatcher = Dispatcher::new(network.clone(), routes.len(), options);
+        let decider = Decider::new(network.clone(), routes.len(), options);
         let shared = Arc::new_cyclic(|itself| Shared {
-            state: Mutex::new(State { dispatcher, lines: HashMap::default(), wakes_at: None }),
+            state: Mutex::new(State { decider, lines: HashMap::default(), wakes_at: None }),
             network,
             routes,
             is_on_demand,
@@ -138,6 +141,7 @@ impl Courier {
             connected: watch::Sender::new(0),
             has_earlier_timer: Notify::new(),
             amendments: SetOnce::new(),
+            unserved: Mutex::default(),
             http: OnceCell::new(),
             remembered,
             itself: itself.clone(),
@@ -145,13 +149,13 @@ impl Courier {
             stopped: CancellationToken::new(),
         });
         if is_on_demand {
-            shared.decide(Dispatcher::handle_connect_ahead);
+            shared.connect_ahead();
         } else {
             shared
                 .state
                 .lock()
                 .lines
-                .extend((0..shared.routes.len()).map(|it| (it, Line::start(it, &shared))));
+                .extend((0..shared.routes.len()).map(|it| (it, Line::start(it, Call::New, &shared))));
         }
         tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(shared.clone().keep_time()));
         let deliveries = Deliveries { news: received, unread: shared.unread.clone() };
@@ -161,9 +165,7 @@ impl Courier {
     /// Connects to the gateway that the next payment will use, or to another if that one is out of reach. It returns once there is a link, or
     /// after two seconds at most, and says which. Payments do not need it.
     pub async fn connect(&self) -> bool {
-        if self.shared.is_on_demand {
-            self.shared.decide(Dispatcher::handle_connect_ahead);
-        }
+        self.shared.connect_ahead();
         timeout(2 * PROMISED, self.wait_connected(1)).await.is_ok()
     }
 
@@ -186,22 +188,19 @@ impl Courier {
     ) -> Result<(), Full> {
         let admit = |unread| Some(unread + submissions.len()).filter(|&unread| unread <= self.max_in_flight);
         self.shared.unread.try_update(Ordering::Relaxed, Ordering::Relaxed, admit).map_err(|_| Full)?;
-        self.shared.decide(|dispatcher, now| {
-            dispatcher.handle_clock(now, SystemClock.now());
-            submissions.for_each(|(id, submission)| dispatcher.handle_submission(now, id, submission));
-        });
+        self.shared.decide(|decider, now| decider.handle_submissions(now, SystemClock.now(), submissions));
         Ok(())
     }
 
     /// Sends what closes a validator's holes, once, by the route that told of them. They get no outcome of their own.
     pub fn resend(&self, route: usize, payments: Vec<Payment>) {
-        self.shared.decide(|dispatcher, _| dispatcher.handle_resend(route, payments));
+        self.shared.decide(|decider, _| decider.handle_resend(route, payments));
     }
 
     /// Stops sending a payment, which then gets no outcome. Copies that have left may still confirm it.
     pub fn withdraw(&self, id: PaymentId) {
         let mut submissions = 0;
-        self.shared.decide(|dispatcher, _| submissions = dispatcher.handle_withdrawal(id));
+        self.shared.decide(|decider, _| submissions = decider.handle_withdrawal(id));
         self.shared.unread.fetch_sub(submissions, Ordering::Relaxed);
     }
 
@@ -212,7 +211,7 @@ impl Courier {
 
     /// What has been done so far.
     pub fn counts(&self) -> Counts {
-        self.shared.state.lock().dispatcher.counts()
+        self.shared.state.lock().decider.counts()
     }
 }
 
@@ -232,36 +231,54 @@ impl Shared {
         Timestamp(1 << 52) + self.started.elapsed()
     }
 
-    /// Gives the dispatcher an input, and carries out what it decides.
-    fn decide(&self, input: impl FnOnce(&mut Dispatcher, Timestamp)) {
+    fn connect_ahead(&self) {
+        self.decide(|decider, now| decider.wallet().into_iter().for_each(|it| it.handle_connect_ahead(now)));
+    }
+
+    /// Hands a frame to its route's task. Returns the payments if there is no room for it.
+    fn send(
+        &self,
+        lines: &mut HashMap<usize, Frames>,
+        route: usize,
+        frame: (Attempt, Vec<Payment>),
+    ) -> Option<Vec<Payment>> {
+        if route > self.routes.len() {
+            last_resort::post(Line::new(route, Call::New, self), frame);
+            return None;
+        }
+        if route == self.routes.len() {
+            lines.entry(route).or_insert_with(|| Line::start(route, Call::New, self));
+        }
+        Some(lines.get(&route)?.queue.try_send(frame).err()?.into_inner().1)
+    }
+
+    /// Gives the decider an input, and carries out what it decides.
+    fn decide(&self, input: impl FnOnce(&mut Decider, Timestamp)) {
         let mut state = self.state.lock();
-        let (State { dispatcher, lines, wakes_at }, now) = (&mut *state, self.now());
-        input(dispatcher, now);
-        while let Some((route, attempt, payments)) = dispatcher.poll_send() {
-            if route == self.routes.len() {
-                lines.entry(route).or_insert_with(|| Line::start(route, self));
-            }
-            if let Some(Err(refused)) = lines.get(&route).map(|it| it.queue.try_send((attempt, payments))) {
-                let busy = |payment: &Payment| {
-                    (payment.id(&self.network), Failure::Busy { retry_after_ms: u16::MAX })
-                };
-                dispatcher.handle_failures(now, route, refused.into_inner().1.iter().map(busy).collect());
-            }
-        }
-        while let Some(order) = dispatcher.poll_link_order() {
+        let (State { decider, lines, wakes_at }, now) = (&mut *state, self.now());
+        input(decider, now);
+        while let Some(order) = decider.poll_order() {
             match order {
-                LinkOrder::Dial(route) => lines.insert(route, Line::start(route, self)),
-                LinkOrder::HangUp(route) => lines.remove(&route),
-            };
-            self.connected.send_replace(dispatcher.connected());
+                Order::Dial(route, call) => drop(lines.insert(route, Line::start(route, call, self))),
+                Order::HangUp(route) => {
+                    lines.remove(&route);
+                    self.connected.send_replace(decider.connected());
+                }
+                Order::Send(route, attempt, payments) => {
+                    let Some(refused) = self.send(lines, route, (attempt, payments)) else { continue };
+                    let busy = |payment: &Payment| {
+                        (payment.id(&self.network), Failure::Busy { retry_after_ms: u16::MAX })
+                    };
+                    decider.handle_failures(now, route, refused.iter().map(busy).collect());
+                }
+            }
         }
-        if let Some(due) =
-            dispatcher.poll_timeout().filter(|&due| wakes_at.is_none_or(|at| due + INTERVAL < at))
+        if let Some(due) = decider.poll_timeout().filter(|&due| wakes_at.is_none_or(|at| due + INTERVAL < at))
         {
             *wakes_at = Some(due);
             self.has_earlier_timer.notify_one();
         }
-        let news = dispatcher.poll_deliveries();
+        let news = decider.poll_deliveries();
         // Send under the lock, so that a payment's final news is its last.
         if !news.is_empty() {
             let _nobody_is_listening = self.news.send(news);
@@ -270,8 +287,7 @@ impl Shared {
 
     /// Saves the time of a handshake if that has changed by more than noise, so an ordinary launch writes nothing.
     fn remember_handshake(&self) {
-        let (Some(remembered), Some(took)) = (&self.remembered, self.state.lock().dispatcher.handshake())
-        else {
+        let (Some(remembered), Some(took)) = (&self.remembered, self.state.lock().decider.handshake()) else {
             return;
         };
         let (file, saved) = &mut *remembered.lock();
@@ -286,7 +302,8 @@ impl Shared {
         let began = Instant::now();
         sleep(time).await;
         let late = began.elapsed().saturating_sub(time);
-        let grace = self.state.lock().dispatcher.grace(self.now(), late);
+        let grace =
+            self.state.lock().decider.wallet().map_or(Duration::ZERO, |it| it.grace(self.now(), late));
         if !grace.is_zero() {
             sleep(grace).await;
         }
@@ -295,10 +312,10 @@ impl Shared {
     /// Sleeps until a timer is due, but for an interval at least, which wakes a busy courier once for many.
     async fn keep_time(self: Arc<Self>) {
         loop {
-            self.decide(Dispatcher::handle_timeout);
+            self.decide(Decider::handle_timeout);
             let (due, now) = {
                 let mut state = self.state.lock();
-                state.wakes_at = state.dispatcher.poll_timeout();
+                state.wakes_at = state.decider.poll_timeout();
                 (state.wakes_at, self.now())
             };
             match due {

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use tallyline_link::{Backoff, Link, Receiver, Sender};
 use tallyline_protocol::wire::{self, FromGateway, MAX_FRAME_BYTES, ToGateway};
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, ProofError, ReceiptBatch, ServiceInfo, Topic};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, ProofError, ReceiptBatch, Retry, ServiceInfo, Topic};
 use tallyline_relay::{OUTAGE, Relay, Replies};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::connection::{Line, Queue, take_reply};
 use crate::retry::SILENCE;
-use crate::{Shared, http};
+use crate::{Setback, Shared, http};
 
 /// Receipts that have already arrived are verified together, up to this many bundles.
 const MAX_POOLED_CERTIFICATES: usize = 8;
@@ -57,7 +57,7 @@ impl Route {
                 match &listed {
                     Some(gateway) if line.shared.is_on_demand => once(gateway, line, &mut queue).await,
                     Some(gateway) => Box::pin(through_gateway(gateway, line, &mut queue)).await,
-                    None if line.shared.is_on_demand => line.report(false),
+                    None if line.shared.is_on_demand => line.report(Err(Setback::Unreachable)),
                     None => std::future::pending().await,
                 }
             };
@@ -118,20 +118,21 @@ async fn once(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) {
             &gateway.address,
             &gateway.link_key,
             MAX_FRAME_BYTES,
-            tallyline_link::Call::New,
+            line.call,
             tell,
         )
         .await
         {
-            Ok(link) => return link,
+            Ok(link) => return Some(link),
+            Err(tallyline_link::Error::Busy) => return None,
             Err(error) => tracing::debug!(gateway = gateway.name, %error, "cannot reach a gateway"),
         }
-        line.report(false);
+        line.report(Err(Setback::Unreachable));
         failed.notify_one();
         std::future::pending().await
     };
     let over_http = async {
-        let patience = SILENCE + line.shared.state.lock().dispatcher.handshake().unwrap_or_default() / 2;
+        let patience = SILENCE + line.shared.state.lock().decider.handshake().unwrap_or_default() / 2;
         if timeout(patience, reached.notified()).await.is_ok() {
             failed.notified().await;
         }
@@ -142,6 +143,7 @@ async fn once(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) {
         link = &mut dial => link,
         () = over_http => dial.await,
     };
+    let Some(link) = link else { return line.report(Err(Setback::Overloaded)) };
     link.fail_if_forgotten();
     carry(gateway, link, (line, queue), &mut Backoff::new(), std::future::pending()).await;
 }
@@ -154,12 +156,17 @@ async fn carry(
     backoff: &mut Backoff,
     silent: impl Future<Output = tallyline_link::Error>,
 ) {
-    let ((receiver, sender), _connected) = (link.split(), line.connected(queue));
+    let ((receiver, sender), mut connected) = (link.split(), line.connected(queue));
     let Err(error) = tokio::select! {
         biased;
         ended = send(sender, queue) => ended,
         ended = receive(receiver, line, backoff) => ended,
         error = silent => Err(error.into()),
+    };
+    connected.ends_by = match error {
+        Ended::Link(tallyline_link::Error::Farewell { retry: Retry::Later, .. }) => Setback::Overloaded,
+        Ended::Lied(_) => Setback::Unable,
+        Ended::Link(_) => Setback::Unreachable,
     };
     tracing::info!(gateway = gateway.name, %error, "lost a gateway");
 }
@@ -178,7 +185,7 @@ async fn through_relay(relay: &Relay, line: &Line, mut queue: Queue) {
     let mut backoff = Backoff::new();
     loop {
         let (submitter, replies) = relay.session();
-        line.report(true);
+        line.report(Ok(()));
         let send = async {
             while let Some((attempt, payments)) = queue.recv().await {
                 submitter.submit(attempt, payments).await;
@@ -189,7 +196,7 @@ async fn through_relay(relay: &Relay, line: &Line, mut queue: Queue) {
             () = take_replies(replies, line) => {},
             () = pass_on_amendments(relay, &line.shared) => {},
         }
-        line.report(false);
+        line.report(Err(Setback::Unreachable));
         backoff.wait().await;
     }
 }

@@ -1,4 +1,4 @@
-//! Which route a payment takes: any that is connected or can be dialled, and has not fallen silent.
+//! Which route a payment takes: any that is connected, and has not fallen silent.
 //!
 //! Payments that travel together stay together, for they then share a frame, a bundle and a quorum of votes. If copies
 //! scattered, the courier would have to verify the votes on nearly every bundle of every gateway.
@@ -7,13 +7,10 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::wire::{Attempt, LONGEST_BACKOFF};
+use tallyline_protocol::wire::LONGEST_BACKOFF;
 use tallyline_protocol::{LEAST_COST, Timestamp};
 
-use tallyline_relay::ROUND;
-
-use crate::delivery::{CourierOptions, Dialling};
-use crate::dialler::{Dialler, LinkOrder};
+use crate::delivery::CourierOptions;
 use crate::retry;
 
 /// A route that brings a lone payment's proof within this time is as good as any.
@@ -37,12 +34,8 @@ pub(crate) struct Routes {
     /// The last resort has none, and is never chosen here.
     links: Vec<Link>,
     prefer: Vec<usize>,
-    /// Absent if every route is kept connected.
-    dialler: Option<Dialler>,
-    /// Whose turn it is. It moves with time and not with each payment, to keep payments together. With a dialler it moves only to a route that works.
+    /// Whose turn it is. It moves with time and not with each payment, to keep payments together.
     turn: usize,
-    /// How many routes to skip after one that is out of reach, so that its neighbour does not get all its payers.
-    leap: usize,
     turned_at: Timestamp,
     /// Whether the last word by any route was a refusal that is no [reason to wait](retry::is_reason_to_wait).
     is_turned_away: bool,
@@ -55,12 +48,7 @@ impl Routes {
         Self {
             links: vec![Link::default(); routes],
             prefer,
-            dialler: match options.dialling {
-                Dialling::Always => None,
-                Dialling::OnDemand { handshake } => Some(Dialler::new(handshake)),
-            },
             turn,
-            leap: (options.seed / routes.max(1) as u64) as usize,
             turned_at: Timestamp::ZERO,
             is_turned_away: false,
         }
@@ -74,110 +62,12 @@ impl Routes {
         self.links.get(route).is_some_and(|link| link.connected)
     }
 
-    pub fn is_on_demand(&self) -> bool {
-        self.dialler.is_some()
-    }
-
-    pub fn known_handshake(&self) -> Option<Duration> {
-        self.dialler.as_ref()?.known_handshake()
-    }
-
-    /// How long a copy would wait for its link, if that had to be dialled.
-    pub fn handshake(&self) -> Duration {
-        self.dialler.as_ref().map_or(Duration::ZERO, Dialler::handshake)
-    }
-
-    /// By how much the round trip to a gateway exceeds the one that the retry rule allows for.
-    pub fn distance(&self) -> Duration {
-        (self.handshake() / 2).saturating_sub(ROUND)
-    }
-
-    pub fn handle_connected(&mut self, now: Timestamp, route: usize) {
-        let Some(dialler) = &mut self.dialler else {
-            return self.links[route] = Link { connected: true, ..Link::default() };
-        };
-        dialler.handle_connected(now, route);
-        self.links[route] = Link { connected: true, heard_by: None, silent: false, ..self.links[route] };
-        if !self.is_live(self.turn) {
-            self.turn = route;
-        }
-    }
-
-    pub fn handle_disconnected(&mut self, now: Timestamp, route: usize) {
-        let Some(dialler) = &mut self.dialler else { return self.links[route] = Link::default() };
-        self.links[route] = Link { connected: false, heard_by: None, silent: true, ..self.links[route] };
-        if dialler.handle_disconnected(route) {
-            self.dial_instead_of(now, route);
-        }
-    }
-
-    /// A link that has been silent for seconds is replaced, since a gateway that was paused has had its kernel drop our bytes.
-    pub fn needs_dialling(&self, route: usize, attempt: Attempt) -> bool {
-        let Link { connected, silent, .. } = self.links[route];
-        self.is_on_demand() && (!connected || silent && attempt == Attempt::Backlog)
-    }
-
-    /// Connects a route, unless that is under way.
-    pub fn dial(&mut self, now: Timestamp, route: usize) {
-        if self.dialler.as_mut().is_some_and(|it| it.dial(now, route)) {
-            self.await_link(now, route);
-        }
-    }
-
-    /// Payments that the `failed` route never saw share no bundle, so their wallets scatter.
-    fn dial_instead_of(&mut self, now: Timestamp, failed: usize) {
-        let is_free = |&it: &usize| it != failed && !self.is_connected(it) && !self.is_dialling(it);
-        let free = self.in_turn(failed).filter(is_free);
-        let untried = free.clone().filter(|&it| self.is_usable(it));
-        let next = untried.clone().nth(self.leap % untried.count().max(1));
-        let turn = next.or(free.clone().next()).filter(|_| self.turn == failed);
-        self.turn = turn.unwrap_or(self.turn);
-        if let Some(next) =
-            next.filter(|&it| self.dialler.as_mut().is_some_and(|by| by.dial_instead(now, it)))
-        {
-            self.await_link(now, next);
-        }
-    }
-
-    fn await_link(&mut self, now: Timestamp, route: usize) {
-        let heard_by = Some(now + self.handshake() + self.distance() + retry::SILENCE);
-        self.links[route] = Link { connected: false, heard_by, silent: false, ..self.links[route] };
-    }
-
-    fn is_dialling(&self, route: usize) -> bool {
-        self.dialler.as_ref().is_some_and(|it| it.is_dialling(route))
-    }
-
-    /// Gives up the attempts to connect that are under way.
-    pub fn stop_dialling(&mut self) {
-        let ended = self.dialler.as_mut().map(|it| it.hang_up(|route| self.links[route].connected));
-        ended.into_iter().flatten().for_each(|route| self.links[route].heard_by = None);
-    }
-
-    /// Hangs up on every other route, and gives each a new chance. By default it keeps the one that new payments take.
-    pub fn keep_only(&mut self, kept: Option<usize>) {
-        if self.is_on_demand() {
-            self.turn = kept.filter(|&it| it < self.links.len()).unwrap_or(self.turn);
-            self.hang_up(Some(self.turn));
-        }
-    }
-
-    /// The same, but it may keep none.
-    pub fn hang_up(&mut self, kept: Option<usize>) {
-        let Some(dialler) = &mut self.dialler else { return };
-        dialler.hang_up(|route| Some(route) == kept);
-        for (_, link) in self.links.iter_mut().enumerate().filter(|&(route, _)| Some(route) != kept) {
-            *link = Link { connected: false, heard_by: None, silent: false, ..*link };
-        }
-    }
-
-    pub fn poll_order(&mut self) -> Option<LinkOrder> {
-        self.dialler.as_mut()?.poll_order()
+    pub fn set_connected(&mut self, route: usize, connected: bool) {
+        self.links[route] = Link { connected, ..Link::default() };
     }
 
     pub fn handle_sent(&mut self, now: Timestamp, route: usize) {
-        let heard_by = now + self.handshake() / 2 + retry::SILENCE;
-        self.links[route].heard_by.get_or_insert(heard_by);
+        self.links[route].heard_by.get_or_insert(now + retry::SILENCE);
     }
 
     pub fn handle_heard(&mut self, route: usize, is_reason_to_wait: bool) {
@@ -187,36 +77,23 @@ impl Routes {
     }
 
     pub fn gives_reason_to_wait(&self, route: usize) -> bool {
-        // A route that has yet to be dialled says nothing, so the others are asked.
-        let is_live = match self.is_connected(route) {
-            true => self.is_live(route),
-            false => self.in_turn(route).any(|it| self.is_live(it)),
-        };
-        is_live && !self.is_turned_away
+        self.is_usable(route) && !self.is_turned_away
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         self.links.iter().filter(|link| !link.silent).filter_map(|link| link.heard_by).min()
     }
 
-    /// A route that has just fallen silent. If it was being dialled and no other works, another is dialled beside it.
+    /// A route that has just fallen silent.
     pub fn poll_silent(&mut self, now: Timestamp) -> Option<usize> {
         let route =
             self.links.iter().position(|link| !link.silent && link.heard_by.is_some_and(|by| by <= now))?;
         self.links[route].silent = true;
-        if self.is_dialling(route) && !self.in_turn(route).any(|it| self.is_live(it)) {
-            self.dial_instead_of(now, route);
-        }
         Some(route)
     }
 
     /// The route for a new payment, which may name one.
     pub fn first(&mut self, now: Timestamp, named: Option<usize>) -> Option<usize> {
-        if self.is_on_demand() {
-            let begun = self.in_turn(self.turn).filter(|&it| self.is_connected(it) || self.is_dialling(it));
-            let usable = named.into_iter().chain(begun).find(|&route| self.is_usable(route));
-            return usable.or_else(|| self.starting_at(self.turn, None));
-        }
         let turn = self.turn(now);
         let preferred = (0..self.prefer.len()).map(|step| self.prefer[(turn + step) % self.prefer.len()]);
         let usable = named.into_iter().chain(preferred).find(|&route| self.is_usable(route));
@@ -270,9 +147,9 @@ impl Routes {
     }
 
     fn starting_at(&self, start: usize, last: Option<usize>) -> Option<usize> {
-        let mut others = self.in_turn(start).filter(|&route| Some(route) != last && self.is_open(route));
+        let mut others = self.in_turn(start).filter(|&route| Some(route) != last && self.is_connected(route));
         let usable = others.clone().find(|&route| self.is_usable(route));
-        usable.or_else(|| others.next()).or(last.filter(|&last| self.is_open(last)))
+        usable.or_else(|| others.next()).or(last.filter(|&last| self.is_connected(last)))
     }
 
     fn in_turn(&self, start: usize) -> impl Iterator<Item = usize> + Clone + use<> {
@@ -280,17 +157,7 @@ impl Routes {
         (0..routes).map(move |step| (start + step) % routes)
     }
 
-    /// Whether a route is connected, or can be.
-    fn is_open(&self, route: usize) -> bool {
-        self.links.get(route).is_some_and(|link| link.connected || self.is_on_demand())
-    }
-
     pub fn is_usable(&self, route: usize) -> bool {
-        self.is_open(route) && !self.links[route].silent
-    }
-
-    /// Whether a route is usable without being dialled.
-    pub fn is_live(&self, route: usize) -> bool {
         self.is_connected(route) && !self.links[route].silent
     }
 

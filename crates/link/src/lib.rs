@@ -34,7 +34,7 @@ mod version;
 pub use awaited::Awaited;
 pub use backoff::Backoff;
 pub use error::{Error, Result};
-pub use gate::{Call, CallQueue, Gate, is_refusal_at_gate};
+pub use gate::{Call, CallQueue, Gate, Turns, is_refusal_at_gate, turn_away};
 pub use link::{Link, connect, connect_telling, connect_to_anyone, is_in_reach};
 pub use listener::{AccessList, Listener};
 pub use members::Members;

@@ -5,28 +5,26 @@
 //! handshakes. When those are full a newcomer is refused, unless another network has far more. A slot is given only once the client's key is known, and each listed key
 //! has slots of its own, so no number of strangers can keep it out.
 
-use std::future::poll_fn;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustls::ServerConfig;
-use socket2::SockRef;
 use tallyline_protocol::{HEARTBEAT, PublicKey, SecretKey};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::dial::PATIENCE;
 use crate::link::buffered;
 use crate::roll::Roll;
-use crate::{Error, Gate, Link, Members, Result, Slot, Slots, VERSION, gate, tcp, tls, version};
+use crate::{Error, Gate, Link, Members, Result, Slot, Slots, Turns, VERSION, tcp, tls, turn_away, version};
 
 const MAX_STRANGERS: usize = 4096;
 /// A gateway's strangers are wallets, which keep their links while they wait for an outage to end.
@@ -46,9 +44,6 @@ const MEMBERS_HANDSHAKES: usize = 64;
 /// Where every payer makes a new link, handshakes may take one core in so many.
 const CORES_A_HANDSHAKE_THREAD: usize = 4;
 
-/// Shared with the accepting thread, so that dropping the listener frees the port at once.
-type Socket = Arc<Mutex<Option<TcpListener>>>;
-
 /// Whom a listener lets in.
 #[derive(Clone, Debug)]
 pub struct AccessList {
@@ -62,7 +57,7 @@ pub struct AccessList {
 #[derive(Debug)]
 pub struct Listener {
     address: SocketAddr,
-    socket: Socket,
+    _gate: Gate,
     roll: Arc<Mutex<Roll>>,
     room_for_strangers: usize,
     links: tokio::sync::Mutex<mpsc::Receiver<Link>>,
@@ -73,7 +68,6 @@ static SOCKETS_ACCEPTED: AtomicU64 = AtomicU64::new(0);
 
 struct Acceptor {
     tls: Arc<ServerConfig>,
-    gate: Gate,
     members: Members,
     max_frame: usize,
     roll: Arc<Mutex<Roll>>,
@@ -135,7 +129,6 @@ impl Listener {
         let thread = start_threads(threads, stopped).await?;
         let acceptor = Arc::new(Acceptor {
             tls: tls::server(identity),
-            gate: Gate::on(&thread),
             members: Members::new(MEMBERS_HANDSHAKES),
             max_frame,
             roll: roll.clone(),
@@ -144,17 +137,14 @@ impl Listener {
             home: Handle::current(),
             links,
         });
-        let socket = tcp::listen(address)?.into_std()?;
+        let socket = tcp::listen(address)?;
         let address = socket.local_addr()?;
-        let socket = {
-            let _there = thread.enter();
-            Arc::new(Mutex::new(Some(TcpListener::from_std(socket)?)))
-        };
+        let gate = Gate::open(socket, || _ = SOCKETS_ACCEPTED.fetch_add(1, Relaxed))?;
         let room_for_strangers = acceptor.strangers.room().0;
-        thread.spawn(accept_sockets(socket.clone(), acceptor));
+        thread.spawn(accept_sockets(gate.turns(), acceptor));
         Ok(Self {
             address,
-            socket,
+            _gate: gate,
             roll,
             room_for_strangers,
             links: accepted.into(),
@@ -193,12 +183,6 @@ impl Listener {
     }
 }
 
-impl Drop for Listener {
-    fn drop(&mut self) {
-        self.socket.lock().take();
-    }
-}
-
 async fn start_threads(count: usize, stopped: oneshot::Receiver<()>) -> io::Result<Handle> {
     let (report, started) = oneshot::channel();
     let mut runtime = if count > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
@@ -211,11 +195,10 @@ async fn start_threads(count: usize, stopped: oneshot::Receiver<()>) -> io::Resu
     started.await.map_err(io::Error::other)?
 }
 
-async fn accept_sockets(listener: Socket, acceptor: Arc<Acceptor>) {
+async fn accept_sockets(mut turns: Turns, acceptor: Arc<Acceptor>) {
     let pending = Slots::for_handshakes(MAX_PENDING_HANDSHAKES);
     loop {
-        let accepted = poll_fn(|cx| listener.lock().as_ref().map_or(Poll::Pending, |it| it.poll_accept(cx)));
-        let (socket, address) = match accepted.await {
+        let (socket, address) = match turns.next().await {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a link");
@@ -223,9 +206,8 @@ async fn accept_sockets(listener: Socket, acceptor: Arc<Acceptor>) {
                 continue;
             }
         };
-        SOCKETS_ACCEPTED.fetch_add(1, Relaxed);
         let Some(place) = pending.take(address.ip()).or_else(|| acceptor.members.take(address.ip())) else {
-            let _best_effort = SockRef::from(&socket).send(&gate::BUSY);
+            turn_away(socket);
             continue;
         };
         let acceptor = acceptor.clone();
@@ -243,12 +225,14 @@ async fn accept_sockets(listener: Socket, acceptor: Arc<Acceptor>) {
 impl Acceptor {
     async fn admit(&self, socket: TcpStream, address: SocketAddr) -> Result<()> {
         let handshake = async {
-            let started = self.gate.pass(buffered(socket), address.ip()).await?;
+            let started = LazyConfigAcceptor::new(Default::default(), socket).await?;
             // In a crowd, clients give up while they wait for their turn. Their handshakes would keep the queue long.
-            if tcp::has_hung_up(started.io.get_ref()) {
+            if tcp::has_hung_up(&started.io) {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            tcp::tune(started.io.get_ref(), PATIENCE)?;
+            tcp::tune(&started.io, PATIENCE)?;
+            // Only now, so that a client that says nothing costs no buffer.
+            let started = StartHandshake::from_parts(started.accepted, buffered(started.io));
             let offered = started.client_hello().alpn().and_then(|mut names| names.find_map(version::parse));
             io::Result::Ok((
                 offered.unwrap_or(version::WITHOUT_ALPN),

@@ -110,6 +110,13 @@ pub fn source(address: IpAddr) -> IpAddr {
     }
 }
 
+/// So many `percent` of this process's limit on descriptors.
+pub(crate) fn descriptors(percent: u64) -> usize {
+    getrlimit(Resource::Nofile)
+        .current
+        .map_or(usize::MAX, |limit| (limit.saturating_mul(percent) / 100) as usize)
+}
+
 /// The block that an address is in: a /16, or a /48.
 pub(crate) fn network_of(address: IpAddr) -> IpAddr {
     Prefix::of(source(address), 2).first
@@ -145,7 +152,7 @@ impl Slots {
     /// enough, nearly every newcomer of an even crowd would throw one out, and few would finish.
     pub(crate) fn for_handshakes(wanted: usize) -> Self {
         let gives_way = |more, fewer| more > 2 * fewer + CHANCE_LEAD;
-        Self(Table { gives_way, ..Table::within_descriptors(wanted, 16, IDLE) }.into())
+        Self(Table { gives_way, ..Table::within_descriptors(wanted, 12, IDLE) }.into())
     }
 
     /// [`Self::idle_after`], but in so many `percent` of this process's descriptors. Clients must never take them all, or a node
@@ -202,9 +209,7 @@ impl Table {
     }
 
     fn within_descriptors(wanted: usize, percent: u64, idle: Duration) -> Self {
-        let part = getrlimit(Resource::Nofile)
-            .current
-            .map_or(usize::MAX, |limit| (limit.saturating_mul(percent) / 100) as usize);
+        let part = descriptors(percent);
         if part < wanted {
             tracing::info!(wanted, allowed = part, "the limit on open files allows fewer connections");
         }
@@ -357,7 +362,12 @@ mod requests {
     fn an_even_crowd_throws_out_no_begun_handshake_but_a_crowd_of_one_network_gives_way() {
         let evicted = |held: &[Slot]| held.iter().filter(|it| it.holder.evicted.is_cancelled()).count();
         let slots = Slots(
-            Table { idle: Duration::MAX, ..Arc::into_inner(Slots::for_handshakes(100).0).unwrap() }.into(),
+            Table {
+                capacity: 100,
+                idle: Duration::MAX,
+                ..Arc::into_inner(Slots::for_handshakes(100).0).unwrap()
+            }
+            .into(),
         );
         let caller = |number: u32| IpAddr::from(((number * 7919 % 2039) << 16 | 10 << 28).to_be_bytes());
         let crowd = Vec::from_iter((0..1000).filter_map(|number| slots.take(caller(number))));

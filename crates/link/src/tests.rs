@@ -197,30 +197,35 @@ async fn a_client_that_has_hung_up_costs_no_handshake() {
 }
 
 #[tokio::test]
-async fn a_gate_refuses_what_it_has_no_time_for_and_lets_every_begun_handshake_finish() {
-    let (key, gate) = (SecretKey::generate(), crate::Gate::on(&tokio::runtime::Handle::current()));
-    let (gate, server, address) = (Arc::new(gate), tls::server(&key), std::net::IpAddr::from([192, 0, 2, 1]));
-    let mut calls = tokio::task::JoinSet::new();
-    for number in 0..400 {
-        let (is_returning, (near, far)) = (number % 2 == 1, tokio::io::duplex(1 << 16));
-        let mut client = tls::client(Some(&key.public()), None, VERSION);
-        Arc::make_mut(&mut client)
-            .alpn_protocols
-            .extend(is_returning.then(|| crate::version::RETURNING.to_vec()));
-        let (gate, server) = (gate.clone(), server.clone());
-        calls.spawn(async move {
-            let serve = async {
-                let started = gate.pass(far, address).await.ok()?;
-                std::thread::sleep(Duration::from_millis(2));
-                Some(started.into_stream(server).await.unwrap())
-            };
-            let (called, served) =
-                tokio::join!(TlsConnector::from(client).connect(address.into(), near), serve);
-            assert_eq!(called.is_err_and(|error| crate::is_refusal_at_gate(&error)), served.is_none());
-            (is_returning, served.is_some())
-        });
+async fn a_gate_refuses_the_calls_that_get_no_turn_and_gives_new_ones_theirs_first() {
+    const CALLS: usize = 200;
+    let (key, port) = (SecretKey::generate().public(), tcp::listen(ANY_PORT.parse().unwrap()).unwrap());
+    let (address, gate) =
+        (port.local_addr().unwrap(), crate::Gate::with_room_for(1000, port, || ()).unwrap());
+    let (reached, has_called) = tokio::sync::oneshot::channel();
+    let oldest = tokio::spawn(async move {
+        crate::connect_telling(&address.to_string(), &key, 16, crate::Call::Returning, || {
+            _ = reached.send(())
+        })
+        .await
+    });
+    has_called.await.unwrap();
+    let (mut marked, mut refusals) = (Vec::new(), tokio::task::JoinSet::new());
+    for number in 0..CALLS {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let name = if number % 2 == 0 { crate::version::RETURNING } else { b"new" };
+        socket.write_all(&[&[22, 3, 1, 0, name.len() as u8], name].concat()).await.unwrap();
+        marked.extend((number % 2 == 0).then(|| socket.local_addr().unwrap()));
+        refusals.spawn(async move { tokio::io::AsyncReadExt::read_u8(&mut socket).await.unwrap() });
     }
-    let calls = calls.join_all().await;
-    let served = |kind| calls.iter().filter(|&&it| it == (kind, true)).count();
-    assert!(served(false) > 0 && served(false) + served(true) < 400, "{calls:?}");
+    assert!(matches!(oldest.await.unwrap(), Err(Error::Busy)));
+    for _ in 0..CALLS - 64 {
+        assert_eq!(refusals.join_next().await.unwrap().unwrap(), 21);
+    }
+    let (mut turns, mut served) = (gate.turns(), Vec::new());
+    for _ in 0..64 {
+        served.push(turns.next().await.unwrap());
+    }
+    let returning = |calls: &[(TcpStream, _)]| calls.iter().filter(|it| marked.contains(&it.1)).count();
+    assert!(returning(&served[..32]) < returning(&served[32..]));
 }

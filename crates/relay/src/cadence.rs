@@ -128,6 +128,9 @@ impl Cadence {
             self.last_cut + interval.min(2 * INTERVAL)
         } else if payments >= ENOUGH {
             self.last_cut + interval
+        } else if price < self.most_price && tiny >= (3 * UNDER_WAY) as usize {
+            // The path has become slower than its last answers show. Cheap cuts would use up the window before the first late one comes.
+            self.last_cut + self.most_price
         } else {
             self.affordable_at.min(oldest + price).max(self.last_cut + interval.min(INTERVAL / 2))
         })

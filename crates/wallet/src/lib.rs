@@ -32,8 +32,8 @@ pub use inquiry::{Barred, Inquirer};
 pub use leaving::{HAND_OVER, time_to_linger};
 pub use mark::{BadMark, Mark};
 pub use tallyline_courier::{
-    Confirmed, Counts, Courier, CourierOptions, Dead, Deliveries, Delivery, Dialling, Dispatcher, Full,
-    LinkOrder, Outcome, Route, Submission, VerifiedDeaths, retry,
+    Confirmed, Counts, Courier, CourierOptions, Dead, Deliveries, Delivery, Dialling, Dispatcher, Errand,
+    Full, Outcome, Plan, Route, Server, Setback, Step, Submission, VerifiedDeaths, retry,
 };
 pub use tallyline_payer::{
     Balance, Bill, BillState, Declined, Fate, Knowledge, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState,

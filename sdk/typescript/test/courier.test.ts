@@ -16,6 +16,7 @@ test("a fourth gateway is asked within the second when three hang", async (t) =>
   const copies: string[] = [];
   t.mock.timers.enable({ apis: ["setTimeout"] });
   t.mock.method(performance, "now", () => nowMs);
+  t.mock.method(Math, "random", () => 0);
   t.mock.method(globalThis, "fetch", (url: string) => {
     copies.push(`${nowMs} ${url.replace(/\/v1\/payments\?attempt=(\w+).*/, " $1")}`);
     return new Promise(() => {});
@@ -32,7 +33,7 @@ test("a fourth gateway is asked within the second when three hang", async (t) =>
   }
   stop.abort();
   await rejects(delivery);
-  deepEqual(copies, ["0 a first", "500 b retry", "600 c retry", "700 d retry", "4700 a backlog"]);
+  deepEqual(copies, ["0 a first", "500 b retry", "600 c retry", "700 d retry", "2200 b backlog"]);
 });
 
 test("a wallet whose timer fires late gives the answer time, but does not sleep through its deadline", async (t) => {
@@ -110,13 +111,14 @@ test("copies go to the archives as well only while no gateway gives a reason to 
   const hang = () => new Promise<Response>(() => {});
   const busy = async () => new Response('{"code":"busy"}', { status: 503 });
   deepEqual(await timesAtArchives(hang), [[600, 700], 2]);
-  deepEqual(await timesAtArchives(() => Promise.reject(new Error("refused"))), [[0, 500, 600], 2]);
+  deepEqual(await timesAtArchives(() => Promise.reject(new Error("refused"))), [[0, 500], 2]);
   deepEqual(await timesAtArchives((url) => (url.includes("=first") ? hang() : busy())), [[], 0]);
   for (const code of ["no_quorum", "invalid_payment"]) {
     const refuse = async () => new Response(JSON.stringify({ code }), { status: 503 });
-    deepEqual(await timesAtArchives(refuse), [[600, 700], 2]);
+    deepEqual(await timesAtArchives(refuse), [[0, 500], 2]);
   }
-  deepEqual(await timesAtArchives(busy, 3000), [[2200, 2800], 2]);
+  t.mock.method(Math, "random", () => 0);
+  deepEqual(await timesAtArchives(busy, 3000), [[2200], 1]);
 });
 
 test("copies come closer together as the deadline nears, whatever a gateway asks", async (t) => {
@@ -127,6 +129,7 @@ test("copies come closer together as the deadline nears, whatever a gateway asks
   const [times, stop] = [[] as number[], new AbortController()];
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: issuedMs });
   t.mock.method(performance, "now", () => nowMs);
+  t.mock.method(Math, "random", () => 0);
   t.mock.method(globalThis, "fetch", async () => {
     times.push(nowMs);
     return new Response('{"code":"no_quorum","retry_after_ms":30000}', { status: 503 });
@@ -140,7 +143,7 @@ test("copies come closer together as the deadline nears, whatever a gateway asks
   }
   stop.abort();
   await rejects(delivery);
-  deepEqual(times, [0, 0, 500, 600, 700, 1400, 2800, 5600, 7200, 8000, 8400]);
+  deepEqual(times, [0, 500, 600, 700, 2200, 5500, 7150, 7975, 8400]);
 });
 
 test("the payers of a gateway that is out of reach scatter over all the others", async (t) => {
@@ -259,8 +262,8 @@ test("a wallet learns that its line is slow from a second gateway, and then send
     }
     return [requests.map((it) => it.length), coldMs];
   };
-  deepEqual(await launches(950, 900), [[5, 1, 1, 0], 900]);
-  deepEqual(await launches(950, 25), [[5, 5, 5, 0], 0], "slow validators, or a liar, make no hedge later");
+  deepEqual(await launches(950, 900), [[3, 1, 1, 0], 900]);
+  deepEqual(await launches(950, 25), [[3, 3, 3, 0], 0], "slow validators, or a liar, make no hedge later");
 });
 
 test("connecting ahead passes a gateway that hangs", async (t) => {
@@ -291,7 +294,13 @@ test("a gateway that is asked whether it is ready is shown no pass", async (t) =
 
 /** One that `showsUntil` a time holds the payment, and shows notices as an honest one does, of an outage that lasts until then. */
 type Server =
-  "hangs" | "is dead" | "pays" | { showsUntil: number } | { code: string; retry_after_ms?: number };
+  | "hangs"
+  | "is dead"
+  | "is shut"
+  | "breaks"
+  | "pays"
+  | { showsUntil: number }
+  | { code: string; retry_after_ms?: number };
 const [OUTAGE, NO_QUORUM] = [{ code: "busy", retry_after_ms: 30_000 }, { code: "no_quorum" }];
 
 /** The copies of a new payment for so long, among eight gateways and three archives. Gateways are numbered in the order of the copies. */
@@ -326,13 +335,16 @@ async function copiesOf(
       throw new TallylineError("busy", server, true, { outage });
     }
     if (does === "pays") return at;
-    if (does === "is dead") throw new TallylineError("unreachable", server);
+    if (does === "is dead" || does === "is shut" || does === "breaks") {
+      const call = { "is dead": "unreachable", "is shut": "shut", breaks: undefined }[does];
+      throw new TallylineError("unreachable", server, true, { call });
+    }
     if (does !== "hangs") throw new TallylineError(does.code, server, true, does);
     seen.open++;
     return until(new Promise<number>(() => {}), signal).finally(() => seen.open--);
   };
   const copies = new Copies({
-    ...{ payments: [{ ...payment, terms }], isHeld: true, signal: stop.signal, ageMs: 0, ask },
+    ...{ payments: [{ ...payment, terms }], isHeld: true, signal: stop.signal, ageMs: 0, leadMs: 0, ask },
     withheld: () => withheld?.(performance.now() - began) ?? false,
     gateways: () => [..."abcdefgh"],
     lastResorts: () => ["archive-0", "archive-1", "archive-2"],
@@ -366,19 +378,47 @@ test("through ten minutes of notices a wallet makes four connections, and none t
   ok(seen.renewals <= 12, `${seen.renewals} requests more`);
 });
 
-test("without notices its copies grow with the logarithm of the wait, whatever the archives say", async (t) => {
+test("however long servers are short of room, calls grow with the logarithm of the wait, and nobody is asked anything", async (t) => {
   const timed = virtualTime(t);
-  const seen = await copiesOf(timed, 100_000, outage, () => NO_QUORUM);
-  deepEqual(seen.atGateways, [0, 500, 8400, 20_800, 45_600, 95_200]);
-  deepEqual([seen.atArchives, seen.open, seen.isOverdue], [[2200, 8400, 20_800, 45_600, 95_200], 1, false]);
-  const unheard = await copiesOf(timed, 20_000, outage, () => "hangs");
-  deepEqual(
-    [unheard.atGateways, unheard.atArchives],
-    [
-      [0, 500, 4500, 9000, 18_000],
-      [2200, 6200, 12_400],
-    ],
+  for (const first of ["hangs", "is shut", OUTAGE] as const)
+    for (const [others, inTime] of [
+      ["is shut", 2],
+      [OUTAGE, 2],
+      [{ code: "busy" }, 4],
+    ] as const) {
+      const seen = await copiesOf(
+        timed,
+        60_000,
+        (copy) => (copy === 0 ? first : others),
+        () => NO_QUORUM,
+      );
+      const late = [...seen.atGateways.slice(inTime), ...seen.atArchives];
+      ok(
+        late.length <= 7 && seen.atArchives.length <= 3 && late.every((at) => at >= 1500),
+        JSON.stringify(seen),
+      );
+      deepEqual([seen.open, seen.isOverdue], [0, false]);
+    }
+});
+
+test("a browser, which cannot tell why its calls fail, calls ever less often and asks nothing", async (t) => {
+  const seen = await copiesOf(
+    virtualTime(t),
+    60_000,
+    () => "breaks",
+    () => "breaks",
   );
+  ok(new Set(seen.atArchives).size <= 8 && !seen.isOverdue, JSON.stringify(seen));
+});
+
+test("a wallet that reaches nobody tries again within four seconds, and has its payment looked up", async (t) => {
+  const seen = await copiesOf(
+    virtualTime(t),
+    35_000,
+    () => "is dead",
+    (at) => (at < 30_000 ? "is dead" : "pays"),
+  );
+  ok(Number(seen.paidAt) <= 34_000 && seen.isOverdue, JSON.stringify(seen));
 });
 
 test("a notice from before a payment's date excuses nothing", async (t) => {
@@ -386,25 +426,47 @@ test("a notice from before a payment's date excuses nothing", async (t) => {
   equal((await copiesOf(virtualTime(t), 1000, gateway, () => "hangs")).paidAt, 700);
 });
 
-test("gateways that pretend an outage keep a payment from the archives only as long as a stall lasts", async (t) => {
+test("one gateway that pretends an overload costs no time, and two as long as a stall lasts", async (t) => {
   const timed = virtualTime(t);
-  for (const others of ["is dead", "hangs", OUTAGE] as const) {
+  for (const pretender of ["is shut", OUTAGE] as const) {
+    const paidAt = async (count: number) =>
+      Number(
+        (
+          await copiesOf(
+            timed,
+            3000,
+            (copy) => (copy < count ? pretender : "pays"),
+            () => "hangs",
+          )
+        ).paidAt,
+      );
+    ok((await paidAt(1)) <= 25 && (await paidAt(2)) <= 2225);
+  }
+});
+
+test("gateways that all pretend an overload keep a payment from the archives for two moves", async (t) => {
+  const timed = virtualTime(t);
+  for (const others of ["is dead", "hangs", "is shut", OUTAGE] as const) {
     const gateway = (copy: number) => (copy === 1 ? OUTAGE : others);
-    ok(Number((await copiesOf(timed, 3000, gateway, () => "pays")).paidAt) <= 2200, JSON.stringify(others));
+    ok((await copiesOf(timed, 21_000, gateway, () => "pays")).paidAt !== undefined, JSON.stringify(others));
   }
 });
 
 test("a holder that keeps a payment after an outage costs it as long again, and four seconds", async (t) => {
   const timed = virtualTime(t);
   for (const end of [300, 3000, 7000, 31_000]) {
-    const unproved = await copiesOf(timed, 2 * end + 4100, outage, (at) => (at < end ? NO_QUORUM : "pays"));
+    const unproved = await copiesOf(timed, 2 * end + 4100, outage, () => NO_QUORUM);
     const proved = await copiesOf(
       timed,
       2 * end + 4100,
       () => ({ showsUntil: end }),
       () => "hangs",
     );
-    ok(unproved.paidAt && proved.atGateways.some((at) => at >= end), `${end} ms`);
+    for (const { atGateways, atArchives } of [unproved, proved])
+      ok(
+        [...atGateways, ...atArchives].some((at) => at >= end),
+        `${end} ms`,
+      );
   }
 });
 
@@ -431,10 +493,10 @@ test("an outage that outlasts a payment sends it to no archive", async (t) => {
 test("a payment that is withheld while it waits is shown to no archive", async (t) => {
   const isWithheld = (at: number) => at > 3000;
   const seen = await copiesOf(virtualTime(t), 40_000, outage, () => NO_QUORUM, isWithheld);
-  deepEqual([seen.atGateways, seen.atArchives], [[0, 500], [2200]]);
+  deepEqual([seen.atGateways.length, seen.atArchives], [3, []]);
 });
 
-test("in an outage only the copies that go to a gateway too make an archive ask the others for a proof", async (t) => {
+test("in an outage no copy makes an archive ask the others for a proof", async (t) => {
   const listed = Object.create(network, { gateways: { value: [..."abcdefgh"].map((http) => ({ http })) } });
   const payment = decode(Payment, hex.decode(cases("payments.jsonl")[0].bytes));
   const issuedAt = BigInt(Date.now()) * 1000n;
@@ -448,8 +510,8 @@ test("in an outage only the copies that go to a gateway too make an archive ask 
   });
   const courier = new Courier(listed, { archives: ["archive-0", "archive-1", "archive-2"] });
   const delivery = courier.deliver({ ...payment, terms }, { id: "", signal: stop.signal });
-  await timed(new Promise((resolve) => setTimeout(resolve, 9000)));
-  deepEqual(holds, [false, true]);
+  await timed(new Promise((resolve) => setTimeout(resolve, 21_000)));
+  deepEqual(holds, [false]);
   stop.abort();
   await rejects(delivery);
 });

@@ -1,5 +1,6 @@
 //! The courier's decisions, in virtual time.
 
+mod crowd;
 mod on_demand;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +12,7 @@ use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{
     BatchEntry, BatchPlace, Bundle, Certificate, DeathBatch, Invalid, MAX_BUNDLE_PAYMENTS, Payment,
-    ReceiptBatch, Round, Timestamp,
+    ReceiptBatch, Round, Timestamp, VerifiedBatch,
 };
 
 struct Bench {
@@ -81,20 +82,7 @@ impl Bench {
     }
 
     fn confirm(&mut self, route: usize, payment: Payment) {
-        let bundle = Bundle::new(&self.sample.network, vec![payment]);
-        let part = self.sample.receipt(&bundle, 0).0.parts.remove(0);
-        let batch = ReceiptBatch {
-            certificates: vec![Certificate { bundle: bundle.root(), votes: part.votes.into() }],
-            entries: vec![BatchEntry {
-                id: bundle.ids()[0],
-                places: vec![BatchPlace { certificate: 0, place: part.place }],
-            }],
-        };
-        self.dispatcher.handle_receipts(
-            self.now,
-            route,
-            &Arc::new(batch.verify(&self.sample.network).unwrap()),
-        );
+        self.dispatcher.handle_receipts(self.now, route, &receipt_of(&self.sample, payment));
     }
 
     fn fail(&mut self, route: usize, payments: &[Payment], failure: Failure) {
@@ -105,6 +93,19 @@ impl Bench {
     fn outcomes(&mut self) -> Vec<Outcome> {
         self.dispatcher.poll_deliveries().into_iter().map(|delivery| delivery.outcome).collect()
     }
+}
+
+fn receipt_of(sample: &Sample, payment: Payment) -> Arc<VerifiedBatch> {
+    let bundle = Bundle::new(&sample.network, vec![payment]);
+    let part = sample.receipt(&bundle, 0).0.parts.remove(0);
+    let batch = ReceiptBatch {
+        certificates: vec![Certificate { bundle: bundle.root(), votes: part.votes.into() }],
+        entries: vec![BatchEntry {
+            id: bundle.ids()[0],
+            places: vec![BatchPlace { certificate: 0, place: part.place }],
+        }],
+    };
+    Arc::new(batch.verify(&sample.network).unwrap())
 }
 
 #[test]

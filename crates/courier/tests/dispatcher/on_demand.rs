@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_courier::{CourierOptions, Dialling, Dispatcher, LinkOrder, Outcome, retry};
+use tallyline_courier::{Caller, CourierOptions, Dialling, Order, Outcome, Setback, retry};
+use tallyline_link::Call;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{OutageNotice, SignedOutage};
 
-use crate::Bench;
+use crate::receipt_of;
 
 const GATEWAYS: usize = 150;
-const LAST_RESORT: usize = GATEWAYS;
+const VALIDATORS: usize = GATEWAYS;
 /// What the validators take.
 const QUORUM_MS: u64 = 100;
 
@@ -29,12 +30,14 @@ enum Gateway {
     Shows(u64),
     /// It ends each link as soon as it is made.
     Full,
+    /// It refuses each call at its gate.
+    Shut,
     /// It gives this answer to every copy.
     Refuses(&'static Failure),
 }
 
 enum Event {
-    Link(bool),
+    Link(Result<(), Setback>),
     Alive,
     /// From a gateway that has had the payment since this time.
     Notice(u64),
@@ -45,8 +48,9 @@ enum Event {
 /// What one launch did, with the times in ms.
 #[derive(Debug, Default)]
 struct Launch {
-    dials: Vec<(u64, usize)>,
+    dials: Vec<(u64, Call)>,
     copies: Vec<(u64, usize, Attempt)>,
+    straight: Vec<u64>,
     paid_at: Option<u64>,
     overdue_at: Option<u64>,
     /// How many routes it had not hung up on at the end.
@@ -94,73 +98,83 @@ fn launch_within(
         seed: 1234,
         ..Default::default()
     };
-    let dispatcher = Dispatcher::new(Arc::new(sample.network.clone()), GATEWAYS, options);
-    let mut bench = Bench { sample, dispatcher, now: Sample::EPOCH, made: 0 };
-    let mut payment = bench.sample.payment(0, 1, 0, 1);
+    let (network, mut caller) =
+        (&sample.network, Caller::new(Arc::new(sample.network.clone()), GATEWAYS, options));
+    let time = |ms| Sample::EPOCH + Duration::from_millis(ms);
+    let mut payment = sample.payment(0, 1, 0, 1);
     (payment.terms.issued_at, payment.terms.deadline) =
-        (bench.now + Duration::from_micros(1), bench.now + Duration::from_secs(within_s));
-    bench.dispatcher.handle_connect_ahead(bench.now);
-    bench.dispatcher.handle_submission(bench.now, payment.id(&bench.sample.network), payment.into());
+        (time(0) + Duration::from_micros(1), time(1000 * within_s));
+    let id = payment.id(network);
+    caller.handle_connect_ahead(time(0));
+    caller.handle_submissions(time(0), time(0), [(id, payment.into())]);
     let (mut seen, mut lines, mut events) =
         (Launch::default(), BTreeMap::<usize, Gateway>::new(), Vec::<(u64, usize, Event)>::new());
-    for at in 0..for_ms {
+    for (at, now) in (0..for_ms).map(|at| (at, time(at))) {
         for (_, route, event) in Vec::from_iter(events.extract_if(.., |(due, ..)| *due <= at)) {
             match event {
-                Event::Link(true) => bench.dispatcher.handle_connected(bench.now, route),
-                Event::Link(false) => bench.dispatcher.handle_disconnected(bench.now, route),
-                Event::Alive => bench.dispatcher.handle_alive(route),
+                Event::Link(Ok(())) => caller.handle_connected(now, route),
+                Event::Link(Err(setback)) if route > VALIDATORS => {
+                    caller.handle_unanswered(now, route, id, setback)
+                }
+                Event::Link(Err(setback)) => caller.handle_disconnected(now, route, setback),
+                Event::Alive => caller.handle_alive(route),
                 Event::Notice(since) => {
-                    let (Gateway::Shows(until), network) = (lines[&route], &bench.sample.network) else {
-                        panic!()
-                    };
-                    let time = Sample::EPOCH + Duration::from_millis(at.min(until));
-                    let notice =
-                        OutageNotice(vec![SignedOutage::new(network, &bench.sample.archive_key(0), time)]);
-                    bench.dispatcher.handle_outage(bench.now, route, notice.verify(network).unwrap());
+                    let Gateway::Shows(until) = lines[&route] else { panic!() };
+                    let word = SignedOutage::new(network, &sample.archive_key(0), time(at.min(until)));
+                    caller.handle_outage(now, route, OutageNotice(vec![word]).verify(network).unwrap());
                     let next = retry::next_notice_after(Duration::from_millis(at - since));
                     events.push((at + next.as_millis() as u64, route, Event::Notice(since)));
                 }
-                Event::Failure(failure) => bench.fail(route, &[payment], failure.clone()),
-                Event::Receipt => bench.confirm(route, payment),
+                Event::Failure(failure) => caller.handle_failures(now, route, vec![(id, failure.clone())]),
+                Event::Receipt => caller.handle_receipts(now, route, &receipt_of(&sample, payment)),
             }
         }
-        while let Some(order) = bench.dispatcher.poll_link_order() {
-            let (LinkOrder::Dial(route) | LinkOrder::HangUp(route)) = order;
-            events.retain(|it| it.1 != route);
-            lines.remove(&route);
-            if order == LinkOrder::Dial(route) {
-                lines.insert(route, gateway(seen.dials.len()));
-                seen.dials.push((at, route));
-                match lines[&route] {
-                    Gateway::Hung => events.push((at + 5000, route, Event::Link(false))),
-                    Gateway::Dead => events.push((at + round_trip_ms, route, Event::Link(false))),
-                    _ => events.push((at + 2 * round_trip_ms, route, Event::Link(true))),
+        caller.handle_timeout(now);
+        while let Some(order) = caller.poll_order() {
+            if let Order::Dial(route, _) | Order::HangUp(route) = order {
+                events.retain(|it| it.1 != route);
+                lines.remove(&route);
+            }
+            match order {
+                Order::HangUp(_) => {}
+                Order::Dial(route, call) => {
+                    lines.insert(route, gateway(seen.dials.len()));
+                    seen.dials.push((at, call));
+                    let (after, outcome) = match lines[&route] {
+                        Gateway::Hung => (5000, Err(Setback::Unreachable)),
+                        Gateway::Dead => (round_trip_ms, Err(Setback::Unreachable)),
+                        Gateway::Shut => (2 * round_trip_ms + 100, Err(Setback::Overloaded)),
+                        _ => (2 * round_trip_ms, Ok(())),
+                    };
+                    events.push((at + after, route, Event::Link(outcome)));
+                }
+                Order::Send(VALIDATORS, ..) => seen.straight.push(at),
+                Order::Send(route, attempt, _) => {
+                    seen.copies.push((at, route, attempt));
+                    let answers = match if route > VALIDATORS { archives(at) } else { lines[&route] } {
+                        Gateway::Sound => vec![(50, Event::Alive), (QUORUM_MS, Event::Receipt)],
+                        Gateway::Holds => vec![(50, Event::Alive)],
+                        Gateway::Shows(_) => vec![(50, Event::Alive), (250, Event::Notice(at))],
+                        Gateway::Full | Gateway::Dead => vec![(0, Event::Link(Err(Setback::Unreachable)))],
+                        Gateway::Shut => vec![(100, Event::Link(Err(Setback::Overloaded)))],
+                        Gateway::Refuses(failure) => vec![(0, Event::Failure(failure))],
+                        Gateway::Hung | Gateway::Mute => vec![],
+                    };
+                    events.extend(
+                        answers.into_iter().map(|(after, it)| (at + round_trip_ms + after, route, it)),
+                    );
                 }
             }
         }
-        while let Some((route, attempt, _)) = bench.dispatcher.poll_send() {
-            seen.copies.push((at, route, attempt));
-            let server = if route == LAST_RESORT { Some(archives(at)) } else { lines.get(&route).copied() };
-            let answers = match server {
-                Some(Gateway::Sound) => vec![(50, Event::Alive), (QUORUM_MS, Event::Receipt)],
-                Some(Gateway::Holds) => vec![(50, Event::Alive)],
-                Some(Gateway::Shows(_)) => vec![(50, Event::Alive), (250, Event::Notice(at))],
-                Some(Gateway::Full) => vec![(0, Event::Link(false))],
-                Some(Gateway::Refuses(failure)) => vec![(0, Event::Failure(failure))],
-                _ => vec![],
-            };
-            events.extend(answers.into_iter().map(|(after, it)| (at + round_trip_ms + after, route, it)));
-        }
-        for outcome in bench.outcomes() {
-            match outcome {
+        for delivery in caller.poll_deliveries() {
+            match delivery.outcome {
                 Outcome::Confirmed(_) => seen.paid_at = Some(at),
                 Outcome::Overdue => assert_eq!(seen.overdue_at.replace(at), None),
                 _ => {}
             }
         }
-        bench.pass(1);
     }
-    let handshake_ms = bench.dispatcher.handshake().unwrap_or_default().as_millis() as u64;
+    let handshake_ms = caller.handshake().unwrap_or_default().as_millis() as u64;
     Launch { lines: lines.len(), handshake_ms, ..seen }
 }
 
@@ -181,7 +195,7 @@ fn an_ordinary_payment_takes_one_link_and_one_copy_however_slow_the_line() {
 #[test]
 fn a_new_phone_on_a_slow_line_writes_one_copy_to_a_gateway_and_learns_the_line() {
     let seen = launch(300, None, 5000, |_| Gateway::Sound);
-    assert_eq!(seen.copies.iter().filter(|copy| copy.1 != LAST_RESORT).count(), 1);
+    assert_eq!(seen.copies.iter().filter(|copy| copy.1 < GATEWAYS).count(), 1);
     assert_eq!((seen.dials.len(), seen.lines, seen.handshake_ms), (2, 1, 600), "{seen:?}");
 }
 
@@ -192,9 +206,14 @@ fn one_slow_handshake_does_not_make_later_hedges_late() {
 
 #[test]
 fn three_gateways_that_fail_in_any_way_cost_no_payment_its_second() {
-    for faulty in
-        [Gateway::Dead, Gateway::Hung, Gateway::Holds, Gateway::Full, Gateway::Refuses(&Failure::NoQuorum)]
-    {
+    for faulty in [
+        Gateway::Dead,
+        Gateway::Hung,
+        Gateway::Mute,
+        Gateway::Holds,
+        Gateway::Full,
+        Gateway::Refuses(&Failure::NoQuorum),
+    ] {
         for count in 1..=3 {
             let seen = launch(10, Some(20), 2000, first(count, faulty));
             assert!(seen.paid_at.is_some_and(|at| at < 1000), "{seen:?}");
@@ -213,7 +232,7 @@ fn a_dead_gateway_costs_a_round_trip_and_a_hung_one_a_quarter_of_a_second() {
 fn a_network_that_fails_everywhere_is_not_dialled_from_end_to_end() {
     for faulty in [Gateway::Dead, Gateway::Hung, Gateway::Holds, Gateway::Full] {
         let seen = launch(1, Some(2), 1000, |_| faulty);
-        assert!(seen.dials.len() <= 20, "{seen:?}");
+        assert!(seen.dials.len() <= if faulty == Gateway::Dead { 8 } else { 4 }, "{seen:?}");
     }
 }
 
@@ -225,8 +244,8 @@ fn outage(number: usize) -> Gateway {
     if number == 1 { OUTAGE } else { Gateway::Holds }
 }
 
-fn times(seen: &Launch, is_at_last_resort: bool) -> Vec<u64> {
-    let chosen = seen.copies.iter().filter(|copy| (copy.1 == LAST_RESORT) == is_at_last_resort);
+fn times(seen: &Launch, is_at_an_archive: bool) -> Vec<u64> {
+    let chosen = seen.copies.iter().filter(|copy| (copy.1 > VALIDATORS) == is_at_an_archive);
     chosen.map(|copy| (copy.0 + 50) / 100).collect()
 }
 
@@ -241,64 +260,96 @@ fn through_ten_minutes_of_notices_a_wallet_makes_four_connections_and_none_to_an
     assert_eq!((seen.dials.len(), seen.lines, seen.overdue_at), (4, 1, None));
 }
 
+/// Ten minutes take nine doublings of the first wait, and up to three more since waits are random.
 #[test]
-fn without_notices_its_copies_grow_with_the_logarithm_of_the_wait_whatever_the_archives_say() {
-    let seen = launch_beside(1, Some(2), 600_000, outage, |_| NO_QUORUM);
-    assert_eq!(times(&seen, false), [0, 5, 84, 208, 456, 952, 1945, 3929], "in tenths of a second");
-    assert_eq!(times(&seen, true), [22, 84, 208, 456, 952, 1945, 3929]);
-    assert_eq!((seen.lines, seen.overdue_at), (1, None));
-    let seen = launch(1, Some(2), 60_000, outage);
-    assert_eq!(times(&seen, false), [0, 5, 45, 90, 180, 360]);
-    assert_eq!(times(&seen, true), [22, 62, 124, 248, 496]);
-    assert_eq!(launch(1, Some(2), 1100, outage).lines, 1);
+fn however_long_servers_are_short_of_room_calls_grow_with_the_logarithm_of_the_wait_and_nobody_is_asked_anything()
+ {
+    const BUSY: Gateway = Gateway::Refuses(&Failure::BUSY);
+    for first in [Gateway::Holds, Gateway::Shut, OUTAGE, BUSY] {
+        for (others, in_time) in [(Gateway::Shut, 3), (OUTAGE, 2), (BUSY, 4)] {
+            for archives in [Gateway::Shut, Gateway::Hung, NO_QUORUM, BUSY] {
+                let seen = launch_beside(
+                    1,
+                    Some(2),
+                    600_000,
+                    |it| if it == 0 { first } else { others },
+                    |_| archives,
+                );
+                let (new, returning): (Vec<_>, Vec<_>) = seen.dials.iter().partition(|it| it.1 == Call::New);
+                let at_archives = times(&seen, true).len();
+                assert!(new.iter().all(|it: &&(u64, Call)| it.0 < 1000) && new.len() <= in_time, "{seen:?}");
+                assert!(
+                    returning.len() + at_archives <= 12 && at_archives <= 4 && seen.lines <= 2,
+                    "{seen:?}"
+                );
+                assert_eq!((seen.overdue_at, seen.straight.len()), (None, 0), "{seen:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_payment_that_is_held_has_one_link_and_one_that_finds_no_seat_has_none() {
+    for for_ms in [1100, 3000, 60_000] {
+        assert_eq!(launch(1, Some(2), for_ms, outage).lines, 1);
+        assert_eq!(launch(1, Some(2), for_ms, |_| OUTAGE).lines, 0);
+    }
 }
 
 #[test]
 fn a_notice_from_before_a_payment_s_date_excuses_nothing() {
-    let mut lease = retry::Lease::default();
-    assert!(lease.handle_notice(Duration::from_secs(1), Duration::from_secs(3600)));
-    assert_eq!(lease.copy_by(), Duration::from_secs(6), "a slow clock gains a liar nothing");
     let seen = launch(10, Some(20), 2000, first(3, Gateway::Shows(0)));
     assert!(seen.paid_at.is_some_and(|at| at < 1000), "{seen:?}");
 }
 
 #[test]
-fn a_wallet_that_finds_no_seat_keeps_no_link_and_comes_back_ever_less_often() {
-    let full = Gateway::Refuses(&Failure::Busy { retry_after_ms: 9000 });
-    let gateway = |number| if number == 0 { full } else { OUTAGE };
-    let seen = launch_beside(1, Some(2), 200_000, gateway, |_| NO_QUORUM);
-    assert_eq!(times(&seen, false), [0, 0, 5, 6, 7, 14, 84, 208, 456, 912, 1825]);
-    assert_eq!((seen.lines, seen.overdue_at), (0, None));
+fn a_slow_handshake_does_not_keep_a_notice_from_sparing_the_archives() {
+    let seen = launch_beside(
+        1,
+        Some(2),
+        25_000,
+        |it| if it < 4 { Gateway::Hung } else { Gateway::Shows(u64::MAX) },
+        |_| NO_QUORUM,
+    );
+    assert!(seen.overdue_at.is_none() && times(&seen, true).iter().all(|&at| at <= 25), "{seen:?}");
 }
 
 #[test]
-fn one_gateway_s_word_excuses_nothing_and_any_other_refusal_ends_the_excuse() {
-    let alone = launch(1, Some(2), 6000, |number| if number == 0 { Gateway::Holds } else { Gateway::Dead });
-    let cut_off = launch(1, Some(2), 6000, |number| match number {
-        1 => Gateway::Refuses(&Failure::Early),
-        _ => outage(number - number.min(1)),
-    });
-    for (seen, overdue_at) in [(alone, 4702), (cut_off, 1002)] {
-        assert_eq!((seen.overdue_at, times(&seen, true)), (Some(overdue_at), vec![22, 47]), "{seen:?}");
+fn a_payment_is_looked_up_after_its_second_if_it_has_been_refused_or_no_gateway_is_in_reach() {
+    for faulty in [Gateway::Refuses(&Failure::Early), NO_QUORUM, Gateway::Dead] {
+        assert!(matches!(launch(1, Some(2), 6000, |_| faulty).overdue_at, Some(1000..=1002)));
     }
 }
 
 #[test]
-fn gateways_that_pretend_an_outage_keep_a_payment_from_the_archives_only_as_long_as_a_stall_lasts() {
-    for others in [Gateway::Dead, Gateway::Hung, Gateway::Holds, OUTAGE] {
+fn the_validators_are_asked_in_time_if_no_other_server_is_in_reach_and_later_if_all_hang() {
+    let straight_at = |all| launch_beside(1, Some(2), 10_000, |_| all, |_| all).straight.first().copied();
+    assert_eq!(straight_at(Gateway::Dead), Some(501));
+    assert!(straight_at(Gateway::Hung).is_some_and(|at| at > 2200));
+}
+
+#[test]
+fn one_gateway_that_pretends_an_overload_costs_no_more_than_its_answer_and_two_as_long_as_a_stall_lasts() {
+    for pretender in [Gateway::Shut, OUTAGE] {
+        let paid_at = |count| launch(1, Some(2), 3000, first(count, pretender)).paid_at.unwrap();
+        assert!(paid_at(1) <= 110 + QUORUM_MS && paid_at(2) <= 2210 + QUORUM_MS);
+    }
+}
+
+#[test]
+fn gateways_that_all_pretend_an_overload_keep_a_payment_from_the_archives_for_two_moves() {
+    for others in [Gateway::Dead, Gateway::Hung, Gateway::Holds, Gateway::Shut, OUTAGE] {
         let gateway = |number| if number == 1 { OUTAGE } else { others };
-        let seen = launch_beside(1, Some(2), 3000, gateway, |_| Gateway::Sound);
-        assert!(seen.paid_at.is_some_and(|at| at <= 2500 + QUORUM_MS), "{seen:?}");
+        let seen = launch_beside(1, Some(2), 21_000, gateway, |_| Gateway::Sound);
+        assert!(seen.paid_at.is_some(), "{seen:?}");
     }
 }
 
 #[test]
 fn a_holder_that_keeps_a_payment_after_an_outage_costs_it_as_long_again_and_four_seconds() {
     for end in [300, 3000, 7000, 31_000, 200_000] {
-        let archives = |at| if at < end { NO_QUORUM } else { Gateway::Sound };
-        let unproved = launch_beside(1, Some(2), 2 * end + 4200, outage, archives);
-        assert!(unproved.paid_at.is_some(), "{unproved:?}");
-        // With no archive, it is left to the next gateway.
+        let unproved = launch_beside(1, Some(2), 2 * end + 4200, outage, |_| NO_QUORUM);
+        assert!(unproved.copies.last().is_some_and(|it| it.0 >= end), "{unproved:?}");
         let held = times(&launch(1, Some(2), 2 * end + 4200, |_| Gateway::Shows(end)), false);
         assert!(held.last().is_some_and(|&at| 100 * at >= end), "{held:?}");
     }
@@ -308,7 +359,7 @@ fn a_holder_that_keeps_a_payment_after_an_outage_costs_it_as_long_again_and_four
 fn an_outage_that_no_archive_bears_out_keeps_a_payment_from_no_gateway() {
     let gateway = |number| if number < 3 { outage(number) } else { Gateway::Sound };
     let seen = launch(1, Some(2), 9200, gateway);
-    assert_eq!((times(&seen, false), seen.paid_at.is_some()), (vec![0, 5, 45, 90], true));
+    assert_eq!((times(&seen, false).len(), seen.paid_at.is_some()), (4, true));
 }
 
 #[test]
@@ -334,13 +385,64 @@ fn an_outage_that_outlasts_a_payment_sends_it_to_no_archive() {
 #[test]
 fn a_wallet_whose_timer_fires_late_gives_the_answer_time_but_does_not_sleep_through_its_deadline() {
     let dialling = Dialling::OnDemand { handshake: None };
-    let mut bench = Bench::with(2, CourierOptions { dialling, ..Default::default() });
-    let mut payment = bench.sample.payment(0, 1, 0, 1);
-    (payment.terms.issued_at, payment.terms.deadline) = (bench.now, bench.now + Duration::from_secs(60));
-    bench.submit(payment, 0, 0);
+    let (sample, now) = (Sample::new(1, 6), Sample::EPOCH);
+    let mut caller =
+        Caller::new(Arc::new(sample.network.clone()), 2, CourierOptions { dialling, ..Default::default() });
+    let mut payment = sample.payment(0, 1, 0, 1);
+    (payment.terms.issued_at, payment.terms.deadline) = (now, now + Duration::from_secs(60));
+    caller.handle_submissions(now, now, [(payment.id(&sample.network), payment.into())]);
     let grace_ms = |(age_s, late_ms)| {
-        let now = bench.now + Duration::from_secs(age_s);
-        bench.dispatcher.grace(now, Duration::from_millis(late_ms)).as_millis()
+        caller.grace(now + Duration::from_secs(age_s), Duration::from_millis(late_ms)).as_millis()
     };
     assert_eq!([(1, 50), (1, 100), (2, 1000), (58, 1000)].map(grace_ms), [0, 800, 4000, 1000]);
+}
+
+#[test]
+fn a_run_shares_one_link_and_only_what_has_no_proof_goes_on() {
+    let (sample, now) = (Sample::new(1, 6), Sample::EPOCH);
+    let options = CourierOptions { dialling: Dialling::OnDemand { handshake: None }, ..Default::default() };
+    let mut caller = Caller::new(Arc::new(sample.network.clone()), 2, options);
+    let payments = [0, 1, 2].map(|offset| sample.payment(0, 1, offset, 1));
+    let submission = |payment: &tallyline_protocol::Payment| (payment.id(&sample.network), (*payment).into());
+    let orders = |caller: &mut Caller| Vec::from_iter(std::iter::from_fn(|| caller.poll_order()));
+    caller.handle_submissions(now, now, payments[..2].iter().map(submission));
+    caller.handle_submissions(now, now, payments[2..].iter().map(submission));
+    assert_eq!(orders(&mut caller), [Order::Dial(0, Call::New)]);
+    caller.handle_connected(now, 0);
+    assert_eq!(orders(&mut caller).len(), 2);
+    for payment in [payments[0], payments[2]] {
+        caller.handle_receipts(now, 0, &receipt_of(&sample, payment));
+    }
+    let later = caller.poll_timeout().unwrap();
+    caller.handle_timeout(later);
+    caller.handle_connected(later, 1);
+    caller.handle_receipts(later, 1, &receipt_of(&sample, payments[1]));
+    let hedge = Order::Send(1, Attempt::Retry, vec![payments[1]]);
+    assert_eq!(orders(&mut caller), [Order::Dial(1, Call::New), hedge, Order::HangUp(0)]);
+    assert_eq!((caller.poll_deliveries().len(), caller.poll_timeout(), caller.connected()), (3, None, 1));
+}
+
+#[test]
+fn a_move_is_never_to_the_gateway_that_has_kept_the_payment() {
+    use tallyline_courier::{Errand, Plan, Server, Step};
+    let (now, second) = (Sample::EPOCH, Duration::from_secs(1));
+    let plan = Plan {
+        gateways: 2,
+        first: 0,
+        archives: 0,
+        may_go_straight: true,
+        is_single: true,
+        handshake: Duration::ZERO,
+        age: Duration::ZERO,
+        is_old: false,
+        expires: now + 999 * second,
+        seed: 1,
+    };
+    let mut errand = Errand::start(now, plan);
+    errand.handle_connected(now, 0);
+    errand.handle_timeout(now + second / 2);
+    errand.handle_setback(now + second / 2, Server::Gateway(1), Setback::Overloaded);
+    while errand.poll_step().is_some() {}
+    errand.handle_timeout(errand.poll_timeout());
+    assert_eq!(errand.poll_step(), Some(Step::Dial(1, Call::Returning)));
 }

@@ -146,12 +146,12 @@ impl Parking {
     }
 
     /// Turns a [shortage](Self::is_shortage) into the `busy` answer for a payment that is not held here. In an outage that answer has the
-    /// longest wait, so that the wallet does not try elsewhere.
+    /// longest wait, so that the wallet does not try elsewhere. While this gateway may be the one at fault, it has a short one.
     pub fn excuse(&self, shortage: Failure) -> Failure {
         match (*self.standing.borrow(), shortage) {
             (Standing::Outage, _) => busy_for(LONGEST_RETRY_AFTER),
             (_, busy @ Failure::Busy { .. }) => busy,
-            _ => busy_for(LONGEST_BACKOFF),
+            _ => Failure::BUSY,
         }
     }
 

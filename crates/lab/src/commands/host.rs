@@ -71,7 +71,7 @@ pub async fn run(args: Args) -> Result<bool> {
     let offsets_ms: BTreeMap<_, _> =
         args.skews.into_iter().flat_map(|(indexes, ms)| indexes.map(move |index| (index, ms))).collect();
     let shutdown = Shutdown::on_signals()?;
-    let site = Site::start(devnet, nodes, &faults, &offsets_ms)?;
+    let site = Site::start(devnet, nodes, &faults, &offsets_ms, None)?;
     let save_manifest = |outages| {
         let skewed = offsets_ms.keys().map(|&index| index as u16);
         let manifest = faults.manifest(site.devnet.network(), skewed, outages);

@@ -13,6 +13,7 @@ use super::options::{BANKS, LoadOptions, NetworkOptions};
 use super::payers::Funded;
 use crate::faults::Faults;
 use crate::flood::{self, Flood, Forgeries};
+use crate::nodes::confinement::Confinement;
 use crate::nodes::driver::Driver;
 use crate::nodes::{Site, archives, certificates};
 use crate::payee::Goal;
@@ -58,6 +59,9 @@ pub struct Args {
     /// Set no more than this many attackers on each node
     #[arg(long, value_name = "COUNT", requires = "flood")]
     attackers: Option<usize>,
+    /// Give all nodes of this role one core between them, and everything else the other cores
+    #[arg(long, value_name = "ROLE", value_parser = crate::nodes::placement::role)]
+    confine: Option<tallyline_devnet::Role>,
     /// How many full readers follow, each a process
     #[arg(long, default_value_t = 2)]
     readers: usize,
@@ -89,7 +93,8 @@ pub async fn run(mut args: Args, json: bool) -> Result<bool> {
     eprintln!("starting {} processes in {}", plan.nodes().count(), folder.path().display());
     let devnet = Devnet::create(folder.path(), &plan)?;
     certificates::issue(&devnet)?;
-    let site = Site::start(devnet.clone(), devnet.nodes().to_vec(), &faults, &BTreeMap::new())?;
+    let confinement = args.confine.map(Confinement::begin).transpose()?;
+    let site = Site::start(devnet.clone(), devnet.nodes().to_vec(), &faults, &BTreeMap::new(), confinement)?;
     let mut parts = Vec::new();
     let experiment = experiment(&args, &site, &faults, workload, history.as_deref(), &mut parts);
     let outcome = Shutdown::on_signals()?.until(experiment).await;

@@ -63,6 +63,8 @@ struct Server {
 pub enum Reply {
     Receipt(Vec<u8>),
     Problem(Vec<u8>),
+    /// The server has refused the call before the handshake.
+    Shut,
     /// The payment never left.
     NotConnected,
     /// The gateway may have had it.
@@ -136,7 +138,11 @@ impl Connections {
             Some(stream) => Ok(stream),
             None => self.open(server).await,
         };
-        let Ok(mut stream) = stream else { return Reply::NotConnected };
+        let mut stream = match stream {
+            Ok(stream) => stream,
+            Err(error) if tallyline_link::is_refusal_at_gate(&error) => return Reply::Shut,
+            Err(_) => return Reply::NotConnected,
+        };
         // The wallet itself ends a request that may be held.
         let patience =
             if attempt != Attempt::Retry && server < self.gateways { Duration::MAX } else { REQUEST_TIMEOUT };

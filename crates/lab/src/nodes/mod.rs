@@ -5,6 +5,7 @@
 
 pub mod archives;
 pub mod certificates;
+pub mod confinement;
 pub mod driver;
 pub mod meter;
 pub mod placement;
@@ -24,6 +25,7 @@ use crate::clock;
 use crate::faults::Faults;
 use crate::report::{Hosted, NodeCounts, Restart};
 use crate::usage::Usage;
+use confinement::Confinement;
 pub use meter::Metered;
 use meter::{Meter, SAMPLE_EVERY};
 
@@ -56,6 +58,7 @@ impl Site {
         nodes: Vec<Node>,
         faults: &Faults,
         offsets_ms: &BTreeMap<usize, i64>,
+        confinement: Option<Confinement>,
     ) -> Result<Arc<Self>> {
         let mut processes =
             Processes::new(tallyline()?)?.with_environment(certificates::environment(devnet.dir()));
@@ -65,12 +68,14 @@ impl Site {
         for node in &nodes {
             std::fs::write(marker(node), "")?;
             let offset_ms = offsets_ms.get(&node.id.index).filter(|_| node.id.role == Role::Validator);
-            if offset_ms.is_some() || faults.reach_inside(node.id) {
-                processes
-                    .start_with(node, crate::faults::wrapper::argv(&devnet, node, offset_ms.copied())?)?;
-            } else {
-                processes.start(node)?;
+            let mut argv = match offset_ms.is_some() || faults.reach_inside(node.id) {
+                true => crate::faults::wrapper::argv(&devnet, node, offset_ms.copied())?,
+                false => node.argv(&tallyline()?),
+            };
+            if let Some(confinement) = confinement {
+                argv = confinement.apply(node.id.role, argv);
             }
+            processes.start_with(node, argv)?;
         }
         // A liar is shown its own lies, and stops for good as any validator would.
         let may_end = faults.liars().into_iter().map(|liar| Role::Validator.node(liar.into())).collect();

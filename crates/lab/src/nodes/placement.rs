@@ -21,8 +21,7 @@ impl FromStr for Group {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (name, list) = text.split_once('=').ok_or("write it as ROLE=HOSTS")?;
-        let role =
-            Role::ALL.into_iter().find(|role| role.name() == name).ok_or(format!("no role `{name}`"))?;
+        let role = role(name)?;
         let list = match list.strip_prefix('@') {
             Some(path) => std::fs::read_to_string(path).map_err(|error| format!("{path}: {error}"))?,
             None => list.to_owned(),
@@ -31,6 +30,11 @@ impl FromStr for Group {
         let hosts: Vec<_> = items.map(shares).collect::<Result<Vec<_>, _>>()?.concat();
         if hosts.is_empty() { Err("it names no host".into()) } else { Ok(Self { role, hosts }) }
     }
+}
+
+/// Parses a role's name.
+pub fn role(name: &str) -> Result<Role, String> {
+    Role::ALL.into_iter().find(|role| role.name() == name).ok_or(format!("no role `{name}`"))
 }
 
 /// Parses `7`, or `7..9` with both ends included.

@@ -9,7 +9,7 @@ use crate::slots::network_of;
 /// A call that has waited so long is refused. A wallet hears of that well before it would take the server for hung.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// So few waiting calls are no overload, however long they have waited. The process may only have stood still.
-const FEW_CALLS: usize = 64;
+pub(super) const FEW_CALLS: usize = 64;
 /// Returning calls get one turn in so many, so that no flood of new ones shuts them out.
 const TURNS_A_RETURN: usize = 16;
 
@@ -59,10 +59,11 @@ impl<T> CallQueue<T> {
         self.waiting.insert(self.arrivals, (now, place, caller));
     }
 
-    /// A caller who is to be refused.
-    pub fn poll_refusal(&mut self, now: Duration) -> Option<T> {
+    /// A caller who is to be refused, where there is `room` for so many to wait.
+    pub fn poll_refusal(&mut self, now: Duration, room: usize) -> Option<T> {
         let (since, place, _) = self.waiting.first_key_value()?.1;
-        let is_refused = self.waiting.len() > FEW_CALLS && now.saturating_sub(*since) >= LONGEST_WAIT;
+        let is_refused =
+            self.len() > FEW_CALLS && (self.len() > room || now.saturating_sub(*since) >= LONGEST_WAIT);
         is_refused.then_some(*place).map(|place| self.remove(place))
     }
 
@@ -78,9 +79,8 @@ impl<T> CallQueue<T> {
         Some(self.remove(place))
     }
 
-    /// Whether nobody waits.
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+    pub(super) fn len(&self) -> usize {
+        self.waiting.len()
     }
 
     /// Networks are gone through from the highest down, so the first place that is met in each is its newest.
@@ -130,10 +130,11 @@ mod tests {
     fn calls_are_refused_only_when_many_wait_and_have_waited_long() {
         let refused = |calls, after| {
             let mut queue = queue(vec![(0, Call::New); calls]);
-            Vec::from_iter(std::iter::from_fn(|| queue.poll_refusal(after)))
+            Vec::from_iter(std::iter::from_fn(|| queue.poll_refusal(after, 5000)))
         };
         assert_eq!(refused(FEW_CALLS, Duration::MAX), [0; 0]);
         assert_eq!(refused(5000, LONGEST_WAIT / 2), [0; 0]);
+        assert_eq!(refused(5001, Duration::ZERO), [0]);
         assert_eq!(refused(FEW_CALLS + 2, LONGEST_WAIT), [0, 1]);
     }
 }

@@ -96,9 +96,14 @@ impl Dispatcher {
 
     /// The refusal of a hedge, which says how much longer the first copy may take, if that fares like the payments here. A wallet
     /// that has no answer by then has a gateway that hangs. If it came back any sooner, a whole backlog would be parked twice.
+    ///
+    /// A long wait also tells a wallet that no gateway would do better. A relay that hears nothing does not know that.
     fn refusal_of_a_hedge(&self, now: Timestamp) -> Failure {
         let is_soon =
             self.window.keeps_promise(now) && self.edge.as_ref().is_none_or(|edge| edge.keeps_promise(now));
+        if !is_soon && self.window.is_stalled(now) {
+            return Failure::BUSY;
+        }
         Failure::Busy { retry_after_ms: if is_soon { LATE } else { LONGEST_BACKOFF }.as_millis() as u16 }
     }
 

@@ -13,10 +13,9 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tallyline_link::{Gate, Slot, Slots, tcp};
+use tallyline_link::{Gate, Slot, Slots, Turns, tcp};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -25,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::HttpConfig;
 use super::certificate::Certificate;
 use super::guard::{BodyLimit, Guard, MAX_BODY_BYTES};
+use super::traffic::count_connection;
 use crate::Shutdown;
 
 /// How long a client may take over a handshake, or be unreachable.
@@ -109,25 +109,33 @@ impl Server {
         let _renewals = (self.certificate.clone())
             .map(|it| AbortOnDropHandle::new(tokio::spawn(async move { it.follow_renewals().await })));
         let slots = (self.slots)(self.config.max_connections);
-        let gate = Arc::new(Gate::on(&Handle::current()));
+        let mut port = match self.certificate {
+            Some(_) => Gate::open(self.listener, count_connection)
+                .map(|gate| Port::Gated { turns: gate.turns(), _gate: gate })?,
+            None => Port::Plain(self.listener),
+        };
         let mut connections = JoinSet::new();
-        while let Some(accepted) = shutdown.until(self.listener.accept()).await {
+        while let Some(accepted) = shutdown.until(port.accept()).await {
             while connections.try_join_next().is_some() {}
             let Ok((socket, client)) = accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept"))
             else {
                 sleep(tcp::ACCEPT_PAUSE).await;
                 continue;
             };
-            super::traffic::count_connection();
             let (slot, idle) = if self.config.proxies.contains(client.ip()) {
                 (slots.take_for_proxy(client.ip()), PROXY_IDLE)
             } else {
                 (guard.members.take(client.ip()).or_else(|| slots.take(client.ip())), IDLE)
             };
-            let Some(slot) = slot.map(Arc::new) else { continue };
+            let Some(slot) = slot.map(Arc::new) else {
+                if self.certificate.is_some() {
+                    tallyline_link::turn_away(socket);
+                }
+                continue;
+            };
             let connection =
                 Connection { client, slot, idle, guard: guard.clone(), shutdown: shutdown.child() };
-            let tls = self.certificate.as_deref().map(|it| (gate.clone(), it.acceptor()));
+            let tls = self.certificate.as_deref().map(Certificate::acceptor);
             connections.spawn(async move {
                 tokio::select! {
                     () = connection.slot.lost() => {}
@@ -137,9 +145,24 @@ impl Server {
                 }
             });
         }
-        drop(self.listener);
+        drop(port);
         let _cut_short = timeout(GRACE, connections.join_all()).await;
         Ok(())
+    }
+}
+
+/// Without TLS a call costs no more than its refusal would, and needs no gate.
+enum Port {
+    Plain(TcpListener),
+    Gated { turns: Turns, _gate: Gate },
+}
+
+impl Port {
+    async fn accept(&mut self) -> io::Result<(TcpStream, SocketAddr)> {
+        match self {
+            Self::Plain(listener) => listener.accept().await.inspect(|_| count_connection()),
+            Self::Gated { turns, .. } => turns.next().await,
+        }
     }
 }
 
@@ -152,15 +175,9 @@ struct Connection {
 }
 
 impl Connection {
-    async fn run(self, socket: TcpStream, tls: Option<(Arc<Gate>, TlsAcceptor)>) -> io::Result<()> {
+    async fn run(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
         match tls {
-            Some((gate, tls)) => {
-                let handshake = async {
-                    gate.pass(socket, self.client.ip()).await?.into_stream(tls.config().clone()).await
-                };
-                let stream = timeout(PATIENCE, handshake).await??;
-                self.answer(stream).await
-            }
+            Some(tls) => self.answer(timeout(PATIENCE, tls.accept(socket)).await??).await,
             None => self.answer(socket).await,
         }
         .map_err(io::Error::other)

@@ -71,3 +71,22 @@ fn the_wait_for_a_cut_follows_the_time_that_bundles_take() {
 fn near_validators_never_bring_a_gateway_beyond_its_share_of_the_budget() {
     assert!(stream_at_distance(&mut World::among(6, 32), 2).0 <= 2000 / 32 + 1);
 }
+
+#[test]
+fn a_near_quorum_that_suddenly_takes_most_of_the_second_makes_no_payment_wait_for_room() {
+    let mut world = World::among(6, 2);
+    let stream = |world: &mut World, payments| {
+        for _ in 0..payments {
+            world.stream(1, 1);
+            world.run(1);
+        }
+    };
+    world.set_round_trip_ms(0..6, 8);
+    stream(&mut world, 1);
+    // A relay that has only just started cuts few tiny bundles anyway.
+    world.run(30_000);
+    stream(&mut world, 499);
+    world.set_round_trip_ms(0..2, 800);
+    stream(&mut world, 1000);
+    world.expect_confirmed(1500, 850);
+}

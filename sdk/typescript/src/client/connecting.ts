@@ -5,8 +5,18 @@ const net = globalThis.process?.getBuiltinModule?.("node:net");
 /** Longer than any round trip on which a payment can be made. */
 const LONGEST_ATTEMPT_MS = 2000;
 
-type Cause = { code?: unknown; errors?: { code?: unknown }[] };
+type Cause = { code?: unknown; message?: unknown; errors?: { code?: unknown }[] };
 const causeOf = (error: unknown): Cause | undefined => (error as { cause?: Cause } | undefined)?.cause;
+
+const NOBODY_THERE =
+  /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|ENETUNREACH|EHOSTUNREACH|ETIMEDOUT|UND_ERR_CONNECT_TIMEOUT|bad port)$/;
+
+/** Whether a busy server has shut the call out before the handshake, or the call has reached no server. Often that is not known. */
+export function fateOfCall(error: unknown): "shut" | "unreachable" | undefined {
+  const code = String(causeOf(error)?.code ?? causeOf(error)?.message);
+  if (code === "ERR_SSL_TLSV1_ALERT_INTERNAL_ERROR") return "shut";
+  return NOBODY_THERE.test(code) || globalThis.navigator?.onLine === false ? "unreachable" : undefined;
+}
 
 /** The error with its cause, since Node says only "fetch failed". */
 export function explain(error: unknown): string {

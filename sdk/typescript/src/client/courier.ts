@@ -45,7 +45,7 @@ export interface DeliveryOptions {
   ageMs?: number;
   /** Fills the holes that validators complain of, through the gateway that told of them. */
   fill?: (holes: Range[], gateway: string) => Promise<unknown>;
-  /** The gateways have not kept their promise. It is called at most once, and always before a proof that no gateway has brought. */
+  /** It is time to ask the archives, for a reason besides lateness. It is called at most once, and always before a proof that no gateway has brought. */
   onOverdue?: () => void;
   /** A server says that validators refuse it for now. That proves nothing, and the delivery goes on. */
   onBarred?: (refusal: BankRefusal) => void;
@@ -190,16 +190,15 @@ export class Courier {
           );
           signal.throwIfAborted();
           onReceipts(receipts, text);
+          if (receipts.length > 0) copies.handleProgress();
         }
         ensure(unpaid().size === 0, "refused", "some payments of a run have no receipt yet");
       } finally {
         if (!signal.aborted) onOverdue();
       }
     };
-    await until(
-      this.#retry({ signal }, { payments: [...unpaid().values()], isHeld: false, ask }),
-      signal,
-    ).catch(() => {});
+    const copies = this.#retry({ signal }, { payments: [...unpaid().values()], isHeld: false, ask });
+    await until(copies.answer, signal).catch(() => {});
   }
 
   /** Sends a payment once, for the sake of validators that missed it. */
@@ -219,14 +218,14 @@ export class Courier {
       const until = outageLastedUntil(this.network, decode(OutageNotice, fromBase64(notice)));
       return until === undefined ? undefined : Number(until - payment.terms.issuedAt) / 1000;
     };
-    return this.#retry(delivery, { payments: [payment], isHeld: true, ask, lastedMs });
+    return this.#retry(delivery, { payments: [payment], isHeld: true, ask, lastedMs }).answer;
   }
 
   /** Follows the retry rule until `ask` succeeds. */
   #retry<T>(
     { signal, ageMs = 0, isOld, withheld, onOverdue }: DeliveryOptions & { signal: AbortSignal },
     what: Pick<CopiesOptions<T>, "payments" | "isHeld" | "ask" | "lastedMs">,
-  ): Promise<T> {
+  ): Copies<T> {
     const [beganMs, order] = [performance.now(), this.#gateways];
     const onSuccess = ({ gateway, first, tookMs, hasBeatenHedge }: Success) => {
       // A run takes its time wherever it goes.
@@ -240,27 +239,26 @@ export class Courier {
       ...what,
       ...{ signal, isOld, withheld, onOverdue, onSuccess },
       // The age begins when the first copy is written. No platform tells when that is, so it is estimated.
-      ageMs: ageMs - this.#distance.leadMs(order[0] ?? ""),
+      ...{ ageMs, leadMs: this.#distance.leadMs(order[0] ?? "") },
       gateways: (isFirstLost) => (isFirstLost ? this.#afterALeap(order) : this.#gateways),
       lastResorts: () => this.#lastResorts,
       onSetback: (server, error) => this.#setback({ signal }, server, error),
     });
     this.network.onRelisting(() => copies.handleRelisting(), signal);
-    return copies.answer;
+    return copies;
   }
 
   async #submit(
     { body, signal, fill, headStart, onBarred }: Delivery,
     gateway: string,
     attempt: Attempt,
-    { isCheck, noticeAfterMs }: Keeping,
+    { isArchive, noticeAfterMs }: Keeping,
   ): Promise<Uint8Array> {
     try {
-      // A request that may be held has no time limit. The next copy of the backlog ends it.
-      const withinMs = attempt === "retry" || this.#lastResorts.includes(gateway) ? undefined : Infinity;
-      // An archive holds nothing. But if it is told to, it asks the others for the proof even while it has no quorum, which is too much for a check.
+      // A request that may be held has no time limit. The next move ends it.
+      const withinMs = attempt === "retry" || isArchive ? undefined : Infinity;
       const notice = noticeAfterMs === undefined ? "" : `&notice_after_ms=${noticeAfterMs}`;
-      const path = `/v1/payments?attempt=${attempt}&hold=${!isCheck}${notice}`;
+      const path = `/v1/payments?attempt=${attempt}&hold=${!isArchive}${notice}`;
       return await this.#distance.time(gateway, post(gateway, path, body, signal, withinMs));
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;

@@ -3,7 +3,7 @@
 import { ensure, TallylineError } from "../error.js";
 import { trimUrl } from "../protocol/network.js";
 import { base64 } from "../protocol/platform.js";
-import { allowForDistance, explain } from "./connecting.js";
+import { allowForDistance, explain, fateOfCall } from "./connecting.js";
 import { outcomeOf, type Place } from "./lines.js";
 import { credentials, Scope, until } from "./time.js";
 
@@ -89,6 +89,7 @@ async function exchange<T>(
       `no answer from ${base || "the server"}: ${explain(error)}`,
       true,
       {
+        call: fateOfCall(error),
         isLate: scope.signal.aborted && !signal?.aborted,
       },
     );
