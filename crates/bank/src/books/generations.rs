@@ -1,5 +1,6 @@
 //! An account's generations: which order began each, and what that order replaced.
 
+use tallyline_api::bank::State;
 use tallyline_protocol::{Generation, PublicKey};
 
 use super::{Books, Control, Key, OPENING, Rows, Standing, Table};
@@ -7,6 +8,18 @@ use crate::Result;
 
 /// What an order that stops the holder says that it replaces. No account has this generation, so no order is taken for its copy.
 pub const WHATEVER_CAME_BEFORE: Generation = Generation(0);
+
+/// What an order other than a freeze or a closing says that it replaces.
+///
+/// An earlier release's freeze named the last generation too. So an order that finds an account frozen and changes nothing would look
+/// like such a freeze, and sets the top bit, which no generation has.
+pub fn written_as_replaced(generation: Generation, before: Control, after: Control) -> Generation {
+    if before == after && after.state == State::Frozen { not_by_a_freeze(generation) } else { generation }
+}
+
+fn not_by_a_freeze(generation: Generation) -> Generation {
+    Generation(generation.0 | 1 << 63)
+}
 
 /// An order that has been carried out.
 #[derive(Clone, Copy, Debug)]
@@ -20,14 +33,19 @@ pub struct Succession {
 }
 
 impl<R: Rows> Books<R> {
-    /// The order that named this generation, and replaced it.
+    /// The order that named this generation, and replaced it. One that may have frozen a frozen account does not count.
     pub fn succession(&self, account: &PublicKey, replaces: Generation) -> Result<Option<Succession>> {
         let control = |generation| match generation {
             OPENING => Ok(Some(Control::default())),
             _ => self.read(&Key::generation(account, generation)),
         };
-        let Some(began) = self.read(&Key::successor(account, replaces))? else { return Ok(None) };
-        Ok(control(replaces)?.zip(control(began)?).map(|(before, after)| Succession { before, after, began }))
+        let Some(before) = control(replaces)? else { return Ok(None) };
+        let successor = |written| self.read::<Generation>(&Key::successor(account, written));
+        let [plain, marked] = [replaces, not_by_a_freeze(replaces)];
+        let (began, written) = (successor(plain)?, plain).max((successor(marked)?, marked));
+        let Some(began) = began else { return Ok(None) };
+        let after = control(began)?.filter(|&after| written_as_replaced(replaces, before, after) == written);
+        Ok(after.map(|after| Succession { before, after, began }))
     }
 
     pub(super) fn begin_generation(

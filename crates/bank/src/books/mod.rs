@@ -26,7 +26,7 @@ pub use checksum::Checksum;
 pub(crate) use checksum::MAX_STRAYS;
 pub use fact::{Effect, Entry, Fact, LostBefore, Sides};
 use foldhash::HashMap;
-pub use generations::{Succession, WHATEVER_CAME_BEFORE};
+pub use generations::{Succession, WHATEVER_CAME_BEFORE, written_as_replaced};
 pub use order::{Control, Order};
 pub(crate) use payments::named_in;
 pub use payments::{Made, Posting};

@@ -30,7 +30,8 @@ pub enum Order {
     Change {
         /// The account.
         account: PublicKey,
-        /// The generation that it had, or [`WHATEVER_CAME_BEFORE`](super::WHATEVER_CAME_BEFORE) for a freeze or a closing.
+        /// The generation that it had, [as written](super::written_as_replaced), or [`WHATEVER_CAME_BEFORE`](super::WHATEVER_CAME_BEFORE) for a
+        /// freeze or a closing.
         replaces: Generation,
         /// Who may spend from now on.
         control: Control,

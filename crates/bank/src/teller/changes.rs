@@ -12,7 +12,7 @@ use tallyline_protocol::{Generation, Offset, PublicKey};
 use super::treasury::Verdict;
 use super::{Change, Refused, Teller};
 use crate::Result;
-use crate::books::{Order, Rows, SKIP, Standing, WHATEVER_CAME_BEFORE};
+use crate::books::{Order, Rows, SKIP, Standing, WHATEVER_CAME_BEFORE, written_as_replaced};
 
 impl<R: Rows> Teller<R> {
     /// What an order for an opened account comes to. `start` is where its payment would begin on the treasury's line.
@@ -28,7 +28,11 @@ impl<R: Rows> Teller<R> {
         let named = replaces.unwrap_or(generation);
         let order = Verdict::Order(Order::Change {
             account,
-            replaces: if change.only_stops() { WHATEVER_CAME_BEFORE } else { generation },
+            replaces: if change.only_stops() {
+                WHATEVER_CAME_BEFORE
+            } else {
+                written_as_replaced(generation, standing.control, control)
+            },
             control,
         });
         // The generation that an earlier copy began, if what that did still holds.

@@ -1,7 +1,7 @@
 //! Every order that changes who may spend, in every state, over every generation, and repeated at every later moment.
 
 use tallyline_api::bank::State;
-use tallyline_bank::books::OPENING;
+use tallyline_bank::books::{OPENING, Order};
 use tallyline_bank::teller::{Change, Refused, Request};
 use tallyline_protocol::{Amount, Generation, PublicKey};
 
@@ -141,4 +141,27 @@ fn orders_that_come_together_each_name_a_generation_of_their_own() {
     world.until(&mut bank, |it| tickets.iter().all(|ticket| it.answers.contains_key(ticket)));
     let [key, first, second] = tickets.map(|it| bank.begun[&it]);
     assert!(key < first && first < second && second == world.standing(&bank, CAROL).generation);
+}
+
+/// An earlier release wrote the account's last generation as `replaces` in a freeze too.
+#[test]
+fn a_restored_bank_gives_no_order_the_generation_of_an_earlier_releases_freeze() {
+    let mut office = Office::new();
+    let [first, second] = [(); 2].map(|()| office.give(FREEZE, None).unwrap());
+    let mut last = OPENING;
+    for terms in &mut office.world.log {
+        if let Some(Order::Change { account, control, .. }) = Order::from_reference(&terms.reference) {
+            terms.reference = Order::Change { account, replaces: last, control }.reference();
+            last = Generation(terms.offset.0);
+        }
+    }
+    assert_eq!(last, second);
+    office.bank = office.world.start(None);
+    let own_key = Change::Signer(office.world.sample.account(CAROL).key);
+    for change in CHANGES.into_iter().chain([own_key]).filter(|it| ![FREEZE, CLOSE].contains(it)) {
+        for replaces in [OPENING, first, Generation(first.0 | 1 << 63)] {
+            assert_eq!(office.give(change, Some(replaces)), Err(Refused::Stale(second)), "{change:?}");
+        }
+    }
+    assert_eq!((office.state(), office.generation()), (State::Frozen, second));
 }

@@ -71,6 +71,27 @@ fn a_bank_on_old_or_empty_disks_starts_only_once_it_knows_every_order_and_repeat
 }
 
 #[test]
+fn a_freeze_survives_old_or_empty_disks_and_its_repeat_changes_only_the_generation() {
+    for has_a_backup in [true, false] {
+        let (mut world, mut bank) = start();
+        let freeze = Request::Change(Change::State(State::Frozen), Some(OPENING));
+        let (backup, orders) = (bank.clone(), [deposit("more", 5), withdraw("rent", 30), freeze]);
+        orders.iter().for_each(|order| world.order(&mut bank, CAROL, order.clone()).unwrap());
+        let frozen = world.standing(&bank, CAROL);
+        assert_eq!(frozen.control.state, State::Frozen);
+        let mut restored = world.start(has_a_backup.then_some(&backup));
+        assert_eq!(world.standing(&restored, CAROL), frozen);
+        let late = world.order(&mut restored, CAROL, Request::Change(UNFREEZE, Some(OPENING)));
+        assert_eq!(late, Err(Refused::Stale(frozen.generation)));
+        orders.iter().for_each(|order| world.order(&mut restored, CAROL, order.clone()).unwrap());
+        let (again, mut expected) = (world.standing(&restored, CAROL), frozen.clone());
+        assert!(again.generation > frozen.generation);
+        (expected.generation, expected.revoked_below) = (again.generation, again.generation);
+        assert_eq!((again, world.paid_to(CAROL)), (expected, vec![100, 5]));
+    }
+}
+
+#[test]
 fn a_bank_whose_orders_are_lost_everywhere_never_starts_and_pays_nothing_back() {
     let (mut world, _) = start();
     world.pay(1, CAROL, 30);
@@ -233,6 +254,31 @@ fn a_daily_limit_counts_what_the_holder_has_paid_that_day_whatever_the_banks_clo
     assert_eq!(spendable(&mut world, &mut bank), 20);
     world.wait(3 * DAY);
     assert_eq!(spendable(&mut world, &mut bank), 30);
+}
+
+#[test]
+fn an_order_that_changes_nothing_still_fences_an_older_one_that_comes_late() {
+    let same =
+        |key| [Change::State(State::Frozen), Change::Signer(key), Change::DailyLimit(None)].into_iter();
+    for (kind, names_the_generation) in [(0, false), (0, true), (1, true), (2, true)] {
+        let (mut world, mut bank) = start();
+        world.order(&mut bank, CAROL, FREEZE).unwrap();
+        let read = Some(world.standing(&bank, CAROL).generation);
+        let change = same(world.sample.account(CAROL).key).nth(kind).unwrap();
+        world
+            .order(&mut bank, CAROL, Request::Change(change, read.filter(|_| names_the_generation)))
+            .unwrap();
+        let (mut fenced, mut bank) = (world.standing(&bank, CAROL), world.start(None));
+        let late = world.order(&mut bank, CAROL, Request::Change(Change::State(State::Open), read));
+        assert_eq!(late, Err(Refused::Stale(fenced.generation)));
+        world.order(&mut bank, CAROL, Request::Change(change, read)).unwrap();
+        let after = world.standing(&bank, CAROL);
+        if change == Change::State(State::Frozen) {
+            assert!(after.generation > fenced.generation, "every freeze begins a generation");
+            (fenced.generation, fenced.revoked_below) = (after.generation, after.generation);
+        }
+        assert_eq!(after, fenced, "a copy changes nothing else");
+    }
 }
 
 #[test]

@@ -75,8 +75,8 @@ fn a_restore_gives_the_credit_to_a_deposit_that_was_made_before_its_payment_was_
     assert!(restored_books(&world) == [before.clone(), before], "the payment gets the credit");
 }
 
-#[test]
-fn a_journal_in_which_an_earlier_release_counted_unequal_amounts_once_gives_the_same_books() {
+/// A bank on the journal of an earlier release, in which a deposit of 100 has swallowed the payment.
+fn swallowed_by_an_earlier_release() -> (World, Process) {
     let (world, _) = deposit_for_a_payment(100, false);
     let mut bank = world.boot(None);
     for terms in world.log.iter().rev() {
@@ -84,5 +84,20 @@ fn a_journal_in_which_an_earlier_release_counted_unequal_amounts_once_gives_the_
         let fact = Fact::Confirmed(Entry { effect, ..entry(&world.sample, terms) });
         bank.teller.handle_fact(world.now, fact).unwrap();
     }
+    (world, bank)
+}
+
+#[test]
+fn a_journal_in_which_an_earlier_release_counted_unequal_amounts_once_gives_the_same_books() {
+    let (world, bank) = swallowed_by_an_earlier_release();
     assert_eq!(world.standing(&bank, CAROL).balance(), 100);
+}
+
+/// Only the journal says how that release counted them.
+#[test]
+#[should_panic = "the restore credits the payment"]
+fn a_restore_keeps_the_balance_where_an_earlier_release_counted_unequal_amounts_once() {
+    let (world, bank) = swallowed_by_an_earlier_release();
+    let before = world.standing(&bank, CAROL).balance();
+    assert!(restored_books(&world).map(|it| it.0) == [before; 2], "the restore credits the payment");
 }

@@ -9,9 +9,11 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use tallyline_devnet::Role::{Archive, Bank};
 use tallyline_devnet::{Manifest, OPENING_DEPOSIT, Plan};
+use tallyline_protocol::Terms;
 use tallyline_service::Problem;
 use tallyline_service::client::{self, CallError, call};
 
+use crate::client::payer;
 use crate::program::{Background, PATIENCE, eventually};
 use crate::restoring_banks::while_stopped;
 use crate::rig::Rig;
@@ -144,8 +146,12 @@ fn every_kind_of_payment_is_labelled_and_only_the_operator_of_a_closed_networks_
     );
     rig.run(&format!("pay --dir . --from bob --to {carol} --amount 11")).expect(0);
     rig.run(&format!("pay --dir . --from alice --to {nobody} --amount 7")).expect(0);
+    // A deposit that is made before its payment takes the credit.
+    let advanced = Terms { payee: bob, ..rig.terms(0, 13) };
+    rig.carry_out(1, &[json!({"deposit": bob, "name": advanced.id(rig.devnet.network()), "amount": "13"})]);
+    rig.submit(0, &advanced.sign(rig.devnet.network(), &payer())).unwrap();
     let mut events = Vec::new();
-    rig.follow_bank(&mut events, 7);
+    rig.follow_bank(&mut events, 9);
     let brief = |it: &Value| {
         json!([it["kind"], it["amount"], it["debit"], it["credit"], it["uncounted"]]).to_string()
     };
@@ -157,20 +163,22 @@ fn every_kind_of_payment_is_labelled_and_only_the_operator_of_a_closed_networks_
         r#"["payment","11",true,true,null]"#,
         r#"["payment","7",false,true,null]"#,
         r#"["pay_back","7",true,false,null]"#,
+        r#"["deposit","13",false,true,null]"#,
+        r#"["payment","13",false,false,"repeat"]"#,
     ];
     assert_eq!(BTreeSet::from_iter(events.iter().map(brief)), expected.map(String::from).into());
     assert_eq!((&events[1]["reference"], &events[2]["pays_back"]), (&json!("=1+1"), &sale["id"]));
 
     let closing = |path: &str| number(&rig.statement(path)["closing_balance"]);
     assert_eq!(closing(&format!("accounts/{bob}/statement")), rig.account(bob).balance.unwrap() as i128);
-    assert_eq!(closing("statement"), START + 100 - 30 - 5);
+    assert_eq!(closing("statement"), START + 100 - 30 - 5 + 13);
     let get = |request| {
         rig.runtime.block_on(async { client::open(request).await?.text().await.map_err(CallError::from) })
     };
     let sheet =
         eventually("it is complete", || get(rig.as_operator(1, Method::GET, "statement?format=csv")).ok());
     assert!(
-        sheet.contains(",payment,1.00,10001.00,'=1+1,") && sheet.contains(",closing_balance,,10000.65,"),
+        sheet.contains(",payment,1.00,10001.00,'=1+1,") && sheet.contains(",closing_balance,,10000.78,"),
         "{sheet}"
     );
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyline_bank::books::{Movement, Standing};
+use tallyline_bank::books::{Movement, Order, Standing, WHATEVER_CAME_BEFORE};
 use tallyline_bank::teller::{Change, Refused, Request, State};
 use tallyline_protocol::{
     Account, Generation, PayBack, PaymentId, REVOKING_FROM, Reference, Terms, Timestamp,
@@ -20,8 +20,8 @@ pub(super) struct Orders {
     generation: Generation,
     /// Whether the holder has been stopped, and no order to undo that has been given.
     is_stopped: bool,
-    /// Whether its last change was a freeze.
-    is_frozen: bool,
+    /// If its last change was a freeze, the generation that the answer named.
+    frozen_in: Option<Generation>,
     /// The payments that the holder's key first sent while it was stopped.
     barred: BTreeSet<PaymentId>,
     /// The orders that a process has been asked for.
@@ -72,7 +72,8 @@ impl Judge {
         }
         // A late copy of a freeze begins a generation too. The operator then goes on from that one.
         if let Err(Refused::Stale(generation)) = answer
-            && self.orders.is_frozen
+            && self.orders.frozen_in.is_some_and(|answered| generation > answered)
+            && self.is_begun_by_a_freeze(generation)
             && !is_late
             && standing.control.state == State::Frozen
             && generation >= self.orders.generation
@@ -89,8 +90,9 @@ impl Judge {
         if answer.is_ok() && !is_late {
             if order.account == scenario.banking().holder && !matches!(order.request, Request::Move(..)) {
                 self.orders.generation_before = self.orders.generation;
-                self.orders.is_frozen =
-                    matches!(order.request, Request::Change(Change::State(State::Frozen), _));
+                self.orders.frozen_in =
+                    matches!(order.request, Request::Change(Change::State(State::Frozen), _))
+                        .then_some(standing.generation);
                 (self.orders.generation, self.orders.is_stopped) =
                     (standing.generation, order.stops_the_holder());
             }
@@ -104,6 +106,19 @@ impl Judge {
             self.orders.answered.insert(number, standing);
             self.count("orders in effect");
         }
+    }
+
+    /// Whether the validators have confirmed a freeze of the holder that begins this generation.
+    fn is_begun_by_a_freeze(&self, generation: Generation) -> bool {
+        let holder = self.scenario.banking().holder;
+        self.paid().any(|(_, terms)| {
+            (terms.payer, terms.offset.0) == (Account::treasury(holder.bank), generation.0)
+                && matches!(
+                    Order::from_reference(&terms.reference),
+                    Some(Order::Change { account, replaces: WHATEVER_CAME_BEFORE, control })
+                        if account == holder.key && control.state == State::Frozen
+                )
+        })
     }
 
     pub fn dated_by_bank(&mut self, id: PaymentId, timestamp: Timestamp) {
