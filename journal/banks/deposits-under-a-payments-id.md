@@ -10,7 +10,7 @@
 | The larger counts | It needs an event that credits a part of its amount, which no core system expects. |
 | **Both count** | Chosen. Each event is then what it would be without the other. The bank refuses such a deposit whenever it can know of the payment. |
 
-A journal's record says how it was counted, and a replay obeys that. So books that are rebuilt from an earlier release's journal do not change. A restore from the archives credits what that release had swallowed.
+A journal's record says how it was counted, and a replay obeys that. So books that are rebuilt from an earlier release's journal do not change. A restore from the archives [credits what that release had swallowed](../bugs/R3-restore-changes-an-older-releases-balance.md).
 
 ## The events
 

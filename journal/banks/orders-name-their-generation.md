@@ -33,7 +33,8 @@ A generation's number is the right to undo the order that began it, so it must g
 
 Any other order is a copy only if some order replaced the generation that it names, this change would have made the same control from that generation's, and it still holds.
 An order does not say which change it was, so a freeze of a frozen account looks just like a key that is set to what it was. A freeze therefore writes 0 as `replaces`, which no account has. The format is unchanged.
+That [missed an earlier release's freezes](../bugs/R3-restored-bank-gives-away-an-older-releases-freeze.md), so the look-alike now carries a mark too.
 
 **A wrong guess.** I first gave 409 to every copy that came after a later order. An end-to-end test showed what that breaks: a restored bank's operator sends a whole day's orders again, and expects 200 for each. Such a copy now gets the generation that it once began, which can undo nothing.
 
-The simulator's operator took any 409 for a fault. It now goes on from the new generation if the account is still frozen and its last change was a freeze, since a second process may carry out a copy of that freeze late.
+The simulator's operator took any 409 for a fault. It now goes on from the new generation if its last change was a freeze, and the validators have confirmed a later freeze that begins this very generation, since a second process may carry out a copy of that freeze late.
