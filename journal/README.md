@@ -262,6 +262,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [One rig](testing/one-rig.md): the tests of open bugs as stories of the black box.
 - [Three tests that failed now and then](testing/flaky-tests-at-their-roots.md), and their causes.
 - [The tests' networks share one disk](testing/one-disk-for-all-tests.md): why the whole test failed, and how its steps now take turns.
+- [Tests that went by the clock](testing/tests-that-go-by-the-clock.md): the cause of each, two wrong guesses, and how open bugs are pinned.
 - [Smaller crates, and modules with no circles](testing/rooms.md): the courier, passes and API types, and why the till and the amendments stayed.
 - [The quick test](testing/quick-test.md): what a newcomer runs, and what it leaves to the full one.
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.

@@ -1,4 +1,4 @@
-"""Runs the scripts that show the known issues. Each is expected to fail, so this succeeds while every bug still shows."""
+"""Runs the scripts that show the known issues. It succeeds while every one of those bugs still shows."""
 
 import argparse
 import os

@@ -1,4 +1,4 @@
-"""Stories that show the open bugs of docs/known-issues.md. Each has a control, which leaves the trigger out."""
+"""Stories that show the README's known issues. Each has a control, which leaves the trigger out."""
 
 import asyncio
 import json

@@ -22,7 +22,7 @@ class Story:
     options: tuple[str, ...] = ()
     # Starts another network than a devnet, and lays its lines.
     start: Callable[[Rig], None] | None = None
-    # The open bug that it shows, by its code in docs/known-issues.md. It is then expected to fail.
+    # The open bug that it shows, by its code in journal/bugs/verdicts.md. It is then expected to fail.
     shows: str = ""
 
 
