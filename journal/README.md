@@ -93,6 +93,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [The payer, the till and the SDK near their limits](wallets/clients-near-their-limits.md): timing stages where profiles are flat.
 - [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups. *Partly superseded.*
 - [One judgement of a sale](wallets/one-judgement-of-a-sale.md): four rules for any number of tills, and giving up as a fact in the log.
+- [What a label refunds](wallets/what-a-label-refunds.md): a label stands for a payment only when it can mean no other.
 - [Judging a sale in the SDK](wallets/judging-a-sale-in-the-sdk.md): whose clock counts, and secrets that come late.
 - [A wallet's saved state](wallets/purse.md): never paying a bill twice, across crashes and lost disks. *Partly superseded.*
 - [Old copies](wallets/old-copies.md): a wallet or a till that is put back from a backup, or whose disk fills. *Partly superseded.*

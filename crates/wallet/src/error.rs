@@ -64,6 +64,15 @@ pub enum Error {
     UnknownRequest,
     #[error("the sale is not paid, so there is nothing to refund")]
     Unpaid,
+    #[error(
+        "the sale was paid more than once, and one payment has been refunded in full, perhaps by this very refund; see what has gone back of each, and refund by the payment's id: {}",
+        Vec::from_iter(.0.iter().map(ToString::to_string)).join(", ")
+    )]
+    PaidTwice(Vec<PaymentId>),
+    #[error(
+        "the sale was paid twice, and payment {0} must go back first; retry later, or refund by the payment's id"
+    )]
+    DuplicateOwed(PaymentId),
     #[error("it is not known yet whether the sale is paid or given up; retry later")]
     MayBePaid,
     #[error(
@@ -164,6 +173,7 @@ impl Error {
             | Self::LabelUnchecked
             | Self::BankUnchecked(_)
             | Self::DailyLimit { .. }
+            | Self::DuplicateOwed(_)
             | Self::MayBePaid => Retry::Later,
             Self::TimedOut { .. } | Self::Unknown { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => {
                 Retry::Later

@@ -26,6 +26,14 @@ fn each_sale_gets_its_verdict() {
 }
 
 #[test]
+fn a_label_stands_for_one_payment_or_for_none() {
+    for case in cases(include_str!("../../../vectors/refunds.jsonl")) {
+        let found = read::<Sale>(&case["sale"]).to_refund(&read::<Vec<_>>(&case["returned_by_bank"]));
+        assert_eq!(json!(found), case["to_refund"], "{}", case["name"]);
+    }
+}
+
+#[test]
 fn giving_up_has_its_marks_and_is_ruled_out_in_time() {
     for case in cases(include_str!("../../../vectors/giving-up.jsonl")) {
         if let Some(text) = case["reference"].as_str() {

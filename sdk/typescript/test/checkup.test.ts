@@ -3,10 +3,12 @@
 import { deepEqual, equal } from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
+import { Network } from "@tallyline/sdk";
 import { Nodes } from "../src/client/nodes.js";
 import { Passes } from "../src/client/passes.js";
+import { Checkup } from "../src/till/checkup.js";
 import { ACCOUNT } from "./device.js";
-import { withArchives } from "./vectors.js";
+import { read, withArchives } from "./vectors.js";
 
 test("the archives are asked for amendments only once the bank has not answered for a minute", async (t) => {
   const [network, asked] = [withArchives(["9".repeat(64)]), [] as string[]];
@@ -32,4 +34,22 @@ test("the archives are asked for amendments only once the bank has not answered 
   equal(passes.compareNodeChanges(0), true);
   deepEqual([await asksAt(120_000), await asksAt(130_000)], [false, true]);
   await passes.close();
+});
+
+test("a sale waits for a bank whose last answer was that the account is frozen", async (t) => {
+  let code = "account_frozen";
+  t.mock.method(globalThis, "fetch", async () =>
+    Response.json(
+      { code, retry: false },
+      { status: 403, headers: { "content-type": "application/problem+json" } },
+    ),
+  );
+  const nothing = () => {};
+  const network = Network.fromToml(
+    read("network.toml").replaceAll("[[banks]]", '[[banks]]\nhttp = "http://bank.invalid"'),
+  );
+  const checkup = new Checkup(network, ACCOUNT, new AbortController().signal, nothing, nothing);
+  await checkup.ask();
+  code = "account_closed";
+  equal(await checkup.isClosed(), true);
 });

@@ -3,7 +3,7 @@
 import { deepEqual, equal, ok } from "node:assert/strict";
 import { test } from "node:test";
 import { giveUpMark, isRevocable, parseReference } from "../src/protocol/request.js";
-import { isRuledOut, judge } from "../src/till/sale.js";
+import { isRuledOut, judge, toRefund } from "../src/till/sale.js";
 import { cases } from "./vectors.js";
 
 /** A case as the SDK spells it: in camel case, with bigints, and with no null but `returned`. */
@@ -17,6 +17,11 @@ function respelled(given: object) {
 test("each sale gets its verdict", () => {
   for (const { name, sale, verdict } of cases("sales.jsonl").map(respelled))
     deepEqual(judge(sale), verdict, name);
+});
+
+test("a label stands for one payment or for none", () => {
+  for (const given of cases("refunds.jsonl").map(respelled))
+    deepEqual(toRefund(given.sale, given.returnedByBank), given.toRefund, given.name);
 });
 
 test("giving up has its marks, and is ruled out in time", () => {

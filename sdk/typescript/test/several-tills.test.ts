@@ -225,6 +225,20 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     equal((await (await open(t, { ...terminal, journal: inMemory(lines) })).outcome("tea")).state, "paid");
   });
 
+  test("an expired request's till learns of a payment for a code that could have been given up", async (t) => {
+    const { terminal } = await shop();
+    const [lane, server] = [await open(t, terminal), await open(t, terminal)];
+    await lane.request({ ...TEA, expiresInMs: 1 });
+    equal((await lane.outcome("tea", patiently())).state, "expired");
+    const { uri } = await server.request({ ...TEA, expiresAt: BigInt(Date.now() + 200_000) * 1000n + 999n });
+    await devnet.archived((await pay(lane, uri)).id);
+    await eventually("the sale is paid", async () => {
+      const outcome = await lane.outcome("tea", patiently());
+      ok(outcome.state === "expired" && outcome.isSalePaid !== undefined);
+      return outcome.isSalePaid;
+    });
+  });
+
   test("a sale lists its payments, and a refund by its label finds the one that stays", async (t) => {
     const [{ wallet, terminal }, lines] = [await shop(), [] as string[]];
     const lane = await open(t, { ...terminal, journal: inMemory(lines) });
@@ -405,6 +419,7 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
       ),
     );
     deepEqual(await till.request(TEA), tea);
+    await rejects(till.request({ ...TEA, expiresAt: tea.expiresAt - 1n }), { code: "account_closed" });
     await till.close();
     const real = fetch;
     t.mock.method(globalThis, "fetch", (url: string, init: RequestInit) =>

@@ -15,7 +15,8 @@ use super::paying::Paying;
 
 A refund is a payment to the original's payer, whose reference names the original. Together, a payment's refunds never exceed it.
 With --number, running the same command again shows the same refund and never makes a second.
-Without it, an amount that has been refunded already is refused, since the command may be a retry.")]
+Without it, an amount that has been refunded already is refused, since the command may be a retry.
+With --sale, a duplicate payment goes back first. If one of two payments has been refunded in full, name the other with --payment.")]
 pub struct Args {
     #[command(flatten)]
     paying: Paying,
@@ -45,7 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
             (Some(id), _) => id,
             (None, label) => {
                 let label = label.as_deref().expect("one of the two is required");
-                requests.payment_to_refund(&wallet, label, args.number).await?
+                requests.payment_to_refund(&wallet, label).await?
             }
         };
         start(&wallet, &requests, id, Refund { amount: args.amount.map(Amount), number: args.number }).await

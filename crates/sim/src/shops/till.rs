@@ -139,7 +139,7 @@ impl Till {
         findings.teach(&mut self.disk.order, &request, self.opener.0, fit);
         let learned = findings.conclude(&self.disk.order, &request);
         town.judge.told_state(self.memory, &request, learned.verdict.state, &town.ledger);
-        town.judge.told_sale(&learned.verdict, self.disk.order.to_refund(PRICE), asked_at, &town.ledger);
+        town.judge.told_sale(&learned.verdict, self.disk.order.sold_by(PRICE), asked_at, &town.ledger);
         self.report(town, learned.sight, asked_at);
         if may_give_up {
             self.give_up(request, &learned, town);

@@ -82,7 +82,7 @@ impl Checkup {
             word.send_modify(|it| {
                 it.is_closed |= says_so;
                 it.asked_at = it.asked_at.max(Some(asked_at));
-                it.has_failed = answer.is_err();
+                it.has_failed = answer.as_ref().is_err_and(|it| !is_an_answer(it));
             });
             let changes = answer.ok().map(|(_, it)| it.node_changes);
             let has_all = || changes.is_some_and(|it| it <= inquirer.amendments.node_changes());
@@ -95,4 +95,9 @@ impl Checkup {
             }
         }
     }
+}
+
+/// A bank that refuses is up, so the next sale waits for it. A frozen account is the likeliest to be closed next.
+fn is_an_answer(error: &Error) -> bool {
+    matches!(error, Error::Bank(CallError::Refused(it)) if it.code == "account_frozen" || !it.retry)
 }

@@ -443,8 +443,8 @@ impl Order {
         ids.map(|id| SalePayment { id, returned: sight.vouches_for(self.returned(id), amount) }).collect()
     }
 
-    /// The payment of which a refund of the sale is made. A wallet then keeps that one, since it has the greater refund.
-    pub fn to_refund(&self, amount: Amount) -> Option<PaymentId> {
+    /// The payment that stands for the sale at this till. Another till may have another.
+    pub fn sold_by(&self, amount: Amount) -> Option<PaymentId> {
         self.sale(amount, None, Sight::Disk).sold_by()
     }
 
@@ -466,7 +466,7 @@ impl Order {
         Sale { asked, ..self.sale(amount, Some(&reference), sight) }
     }
 
-    fn sale(&self, amount: Amount, asked: Option<&Reference>, sight: Sight) -> Sale {
+    pub(super) fn sale(&self, amount: Amount, asked: Option<&Reference>, sight: Sight) -> Sale {
         let right = self.payments.iter().filter(|(_, terms)| terms.amount == amount);
         let payments = right.map(|(id, terms)| self.received(*id, terms, Fit::Right, asked)).collect();
         Sale { amount, asked: None, payments, fixed: self.old_sale(), sight }

@@ -69,7 +69,7 @@ impl PayBacks {
         }
     }
 
-    async fn turn_down(&self, paid: &Paid, while_kept: Vec<Terms>) -> Result<(), Error> {
+    pub async fn turn_down(&self, paid: &Paid, while_kept: Vec<Terms>) -> Result<(), Error> {
         let (id, Terms { payer, payee, .. }) = (paid.confirmation.id(), paid.receipt.payment().terms);
         // Check the credit and the banks first. The wallet would do so too, but need not be opened if they fail.
         self.inquirer.credit(paid).await?;

@@ -1,40 +1,64 @@
-//! Refunding a sale by its label. No till can say beforehand which of two payments the shop keeps, so the refund decides that.
+//! Refunding a sale by its label. [`Sale::to_refund`](super::sale::Sale::to_refund) has the rule.
 
-use tallyline_protocol::{PayBack, PaymentId, Terms};
+use tallyline_protocol::{Amount, PaymentId};
 
-use super::Requests;
-use crate::{Error, PaymentState, Wallet};
+use super::pay_backs::PayBacks;
+use super::sale::{Sight, ToRefund};
+use super::{Order, Requests, Returned};
+use crate::{Error, Wallet};
 
 impl Requests {
-    /// The payment to give to [`Wallet::start_pay_back`] for the sale's refund with this `number`. If that refund has been begun, it
-    /// is the same payment again. It fails with [`Error::Unpaid`] unless the sale is paid.
-    pub async fn payment_to_refund(
-        &self,
-        wallet: &Wallet,
-        label: &str,
-        number: Option<u16>,
-    ) -> Result<PaymentId, Error> {
+    /// The payment to give to [`Wallet::start_pay_back`] for a refund of the sale. It first pays back any duplicate that the shop
+    /// still has. It fails with [`Error::Unpaid`] unless the sale is paid, and with [`Error::PaidTwice`] if the label could mean
+    /// either of two payments.
+    pub async fn payment_to_refund(&self, wallet: &Wallet, label: &str) -> Result<PaymentId, Error> {
         let reference = self.find(label).await?.reference;
         let standing = self.standing(reference).await?;
         if standing.payments.len() > 1 {
-            // Another device may have made this refund of the other payment.
+            // Another device may have paid back either.
             wallet.catch_up().await?;
         }
-        let (request, order) = self.read(reference).await?;
-        let is_signed = |id, terms: &Terms, number| {
-            let made = wallet.payments_for(terms.payer, PayBack { original: id, number }.reference())?;
-            Ok::<_, Error>(made.iter().any(|it| it.state != PaymentState::Dead))
-        };
-        for id in standing.payments.iter().map(|it| it.id) {
-            // The later parts of a payment that was turned down have numbers too.
-            if let Some((terms, number)) = order.terms(id).zip(number)
-                && is_signed(id, &terms, number)?
-                && !is_signed(id, &terms, PayBack::AUTOMATIC)?
-            {
-                return Ok(id);
+        let mut tried = Vec::new();
+        loop {
+            let (request, order) = self.read(reference).await?;
+            let (id, kept) = match self.to_refund(wallet, &order, request.amount)? {
+                ToRefund::Payment(id) => return Ok(id),
+                ToRefund::Unpaid if standing.holdup.is_none() => return Err(Error::Unpaid),
+                ToRefund::Unpaid | ToRefund::Unknown => return Err(Error::MayBePaid),
+                ToRefund::Ambiguous(ids) => return Err(Error::PaidTwice(ids)),
+                ToRefund::Duplicate { id, .. } if tried.contains(&id) => {
+                    return Err(Error::DuplicateOwed(id));
+                }
+                ToRefund::Duplicate { id, kept } => (id, order.terms(kept).expect("it holds its sale")),
+            };
+            tried.push(id);
+            let pay_backs = PayBacks { requests: self.clone(), inquirer: self.inquirer.clone() };
+            // Another till may return the other payment meanwhile, so the receipts say how this went.
+            if let Ok(duplicate) = wallet.fetch_receipt(id).await {
+                drop(Box::pin(pay_backs.turn_down(&duplicate, vec![kept])).await);
             }
         }
-        let doubt = if standing.holdup.is_some() { Error::MayBePaid } else { Error::Unpaid };
-        order.to_refund(request.amount).ok_or(doubt)
+    }
+
+    /// The wallet may have receipts that the archives have yet to show, and knows which of them the bank signed.
+    fn to_refund(&self, wallet: &Wallet, order: &Order, amount: Amount) -> Result<ToRefund, Error> {
+        let (mut sale, mut returned_by_bank) = (order.sale(amount, None, Sight::Disk), Vec::new());
+        for payment in &mut sale.payments {
+            let payer = order.terms(payment.id).expect("it holds its payments").payer;
+            let (mut all, mut the_banks) = (Vec::new(), Vec::new());
+            for pay_back in wallet.pay_backs_of(payer, payment.id)? {
+                let returned = Returned::of(pay_back.id, &pay_back.payment.terms);
+                all.extend(returned);
+                the_banks.extend(
+                    returned.filter(|_| pay_back.payment.terms.is_signed_by_bank(self.inquirer.network())),
+                );
+            }
+            payment.returned = payment.returned.max(Returned::total(&all, payment.id));
+            payment.was_turned_down |= all.iter().any(|it| it.is_automatic);
+            if Returned::total(&the_banks, payment.id) >= amount {
+                returned_by_bank.push(payment.id);
+            }
+        }
+        Ok(sale.to_refund(&returned_by_bank))
     }
 }

@@ -222,14 +222,15 @@ impl Requests {
         let lifetime_s = u32::try_from(lifetime.as_micros().div_ceil(1_000_000).max(1))
             .map_err(|_| RequestError::Malformed("expires_at"))?;
         let new = PaymentRequest::new(&secret, self.account, amount, &label, expires_at, lifetime_s)?;
-        if order.latest().is_none() && self.checkup.is_closed().await {
+        let is_new = order.latest().is_none() || (is_exact && order.twin_of(&new.reference).is_none());
+        if is_new && self.checkup.is_closed().await {
             let _or_the_bank_is_asked_again = self.on_disk(OrderFiles::set_closed).await;
             return Err(Declined::Closed.into());
         }
-        if order.latest().is_none() && self.is_shut_out() {
+        if is_new && self.is_shut_out() {
             return Err(Declined::OtherKey.into());
         }
-        if order.latest().is_none() || (is_exact && order.twin_of(&new.reference).is_none()) {
+        if is_new {
             self.refuse_if_doubtful(&order.strays).await?;
         }
         let reference =

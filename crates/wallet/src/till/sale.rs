@@ -231,6 +231,34 @@ pub struct Verdict {
     pub rulings: Vec<Ruling>,
 }
 
+impl Verdict {
+    /// Whether the sale is open only because the archives have yet to show whether a payment's request was given up.
+    pub fn may_be_paid(&self) -> bool {
+        self.sale == RequestState::Open && self.rulings.iter().any(|it| it.debt == Debt::Unknown)
+    }
+}
+
+/// What [`Sale::to_refund`] finds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ToRefund {
+    /// The label stands for this payment alone.
+    Payment(PaymentId),
+    /// There is nothing to refund.
+    Unpaid,
+    /// The archives have yet to show whether a payment's request was given up.
+    Unknown,
+    /// A duplicate must go back first, or a whole refund would make it the sale.
+    Duplicate {
+        /// The duplicate.
+        id: PaymentId,
+        /// It goes back only while the shop has this one.
+        kept: PaymentId,
+    },
+    /// The merchant has refunded one of these in full. Nothing says whether that was as the sale or as its duplicate.
+    Ambiguous(Vec<PaymentId>),
+}
+
 impl Received {
     fn may_pay(&self) -> bool {
         self.fit == Fit::Right && self.giving_up != GivingUp::Done
@@ -261,6 +289,25 @@ impl Sale {
             returned: sold_by.map_or(Some(Amount(0)), |id| self.sight.vouches_for(returned(id), self.amount)),
             is_claimed: self.asked.is_some_and(|asked| self.payments.iter().any(|it| it.claims(&asked))),
             rulings: self.payments.iter().map(|payment| self.ruling(payment, kept)).collect(),
+        }
+    }
+
+    /// What a refund by the label means. A refund in the log names a payment and no sale, so a label stands for a payment only once
+    /// every other has been turned down, or is among those that the bank has returned in full.
+    pub fn to_refund(&self, returned_by_bank: &[PaymentId]) -> ToRefund {
+        let own = Vec::from_iter(self.candidates().filter(|it| !returned_by_bank.contains(&it.id)));
+        match (self.sold_by(), &own[..]) {
+            (Some(id), _) if self.fixed.is_some() => ToRefund::Payment(id),
+            _ if own.iter().any(|it| it.giving_up == GivingUp::Possible) => ToRefund::Unknown,
+            (None, _) => ToRefund::Unpaid,
+            (Some(id), []) => ToRefund::Payment(id),
+            (_, [only]) => ToRefund::Payment(only.id),
+            _ if own.iter().any(|it| it.returned >= self.amount) => {
+                ToRefund::Ambiguous(own.iter().map(|it| it.id).collect())
+            }
+            (Some(kept), [first, second, ..]) => {
+                ToRefund::Duplicate { id: if first.id == kept { second.id } else { first.id }, kept }
+            }
         }
     }
 

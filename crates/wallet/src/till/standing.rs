@@ -78,7 +78,9 @@ impl Requests {
     /// The standing of a request that has just had this [outcome](Self::outcome).
     pub async fn standing_after(&self, reference: Reference, state: RequestState) -> Result<Standing, Error> {
         let (request, order) = self.read(reference).await?;
-        let is_unpaid = known(&order, &request).sale == RequestState::Open && state != RequestState::Paid;
+        let known = known(&order, &request);
+        let is_unpaid =
+            known.sale == RequestState::Open && !known.may_be_paid() && state != RequestState::Paid;
         if is_unpaid && self.hearing.is(Attention::Abreast) {
             let payments = order.payments_of(request.amount, Sight::Disk);
             return Ok(Standing {
@@ -186,13 +188,15 @@ impl Requests {
             }
             _ => None,
         };
+        let may_be_paid = learned.verdict.may_be_paid();
+        let holdup = holdup.or(may_be_paid.then_some(Holdup::GivingUp));
         let holdup = holdup.map(|it| if self.is_shut_out() { Holdup::Key } else { it });
         self.report(reference, holdup.filter(|_| is_due));
         Ok(Standing {
             state,
             sale,
             payments: order.payments_of(request.amount, learned.sight),
-            returned,
+            returned: returned.filter(|_| !may_be_paid),
             holdup,
         })
     }

@@ -262,7 +262,7 @@ async fn the_first_orders_of_format_2_keep_their_endings() {
             PaymentRequest::named(Sample::new(1, 1).account(0), Amount(100), order.latest().unwrap());
         match order.verdict(&request.unwrap(), Lifetime::Unseen, Sight::Whole).state {
             crate::RequestState::Paid => {
-                let id = order.to_refund(Amount(100)).unwrap();
+                let id = order.sold_by(Amount(100)).unwrap();
                 assert_eq!(saved["payment"], id.to_string());
                 assert_eq!(saved["returned"], order.returned(id).0);
             }

@@ -129,6 +129,15 @@ impl Wallet {
         })
     }
 
+    /// The confirmed pay-backs of a payment by `payer`.
+    pub(crate) fn pay_backs_of(&self, payer: Account, id: PaymentId) -> Result<Vec<OutgoingPayment>, Error> {
+        let dossier = Dossier::pay_backs(payer, id);
+        self.shared.recalling(Wanted::Dossiers(&[dossier]), |state, _| {
+            let all = state.payer.payments_in(Some(dossier)).into_iter();
+            all.filter(|it| it.state == PaymentState::Confirmed).collect()
+        })
+    }
+
     /// Signs and saves one payment for a bill, and starts sending it. Unlike [`Self::pay`], it signs no other if that dies. It
     /// fails as [`Pending::paid_within`] does.
     pub async fn begin(

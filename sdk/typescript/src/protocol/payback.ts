@@ -2,8 +2,9 @@
 
 import { hex } from "@scure/base";
 import { ensure } from "../error.js";
-import { treasuryOf } from "./account.js";
+import { parseAccount, treasuryOf } from "./account.js";
 import type { Hex } from "./codec.js";
+import type { Network } from "./network.js";
 import { isCancel, type Terms } from "./payment.js";
 
 export interface PayBack {
@@ -30,6 +31,13 @@ export function payBackOf({ reference }: Pick<Terms, "reference">): PayBack | un
   if (reference[0] !== 0xff) return undefined;
   const [, original, number = ""] = hex.encode(reference).match(/^ff(.{64})(.{4})$/) ?? [];
   return original ? { original, number: Number.parseInt(number, 16) } : undefined;
+}
+
+/** What the bank has returned counts against the payment, and is none of the merchant's refunds, whatever its number. */
+export function isABanksReturn(network: Network, terms: Terms): boolean {
+  const { payer, allowance } = terms;
+  if ((payBackOf(terms)?.number ?? AUTOMATIC) === AUTOMATIC || allowance.signer === null) return false;
+  return allowance.signer === network.bankKey(parseAccount(payer).bank, allowance.term);
 }
 
 /** It is no cancel, pay-back or deposit. A deposit's would go to the treasury and stay there. */

@@ -54,7 +54,8 @@ export class Checkup {
         return nodeChanges;
       },
       (error) => {
-        this.#hasFailed = true;
+        // A refusal is an answer, and a frozen account is the likeliest to be closed next.
+        this.#hasFailed = error?.code !== "account_frozen" && error?.retry !== false;
         if (error?.code === "account_closed" && !this.wasClosed) {
           this.wasClosed = true;
           this.onClosed();

@@ -20,7 +20,7 @@ import { heldAt, markSearch, orderQuery } from "./findings.js";
 import type { OrderRecord, Received } from "./order.js";
 import type { Requests } from "./requests.js";
 import type { Returns } from "./returns.js";
-import { type Debt, type Disposition, isRuledOut, type Sight, vouchedFor } from "./sale.js";
+import { type Debt, type Disposition, isRuledOut, mayBePaid, type Sight, vouchedFor } from "./sale.js";
 import { Surveyor } from "./survey.js";
 
 /** For so long the takings wait at a second payment for one of the two to go back. The till with the key may be off. */
@@ -190,10 +190,11 @@ export class Judge {
     const isInDoubt = () => order().givingUpOf(reference) === "possible";
     const [known, isOver] = [order().verdict(request), BigInt(Date.now()) * 1000n >= expiresAt];
     // Another request may have paid the order since this one ended.
-    const mayLackTheSale = known.state !== "open" && known.sale === "open" && !this.till.isAbreast();
+    const mayLackTheSale =
+      known.state !== "open" && known.sale === "open" && (!this.till.isAbreast() || mayBePaid(known));
     const needsNews =
       known.state === "open"
-        ? known.isClaimed || (isOver && isInDoubt())
+        ? known.isClaimed || mayBePaid(known) || (isOver && isInDoubt())
         : known.state === "paid" || mayLackTheSale;
     const listed = known.state === "open" || mayLackTheSale ? request : undefined;
     const { sight, listedTo } = needsNews
@@ -206,7 +207,8 @@ export class Judge {
         )
       : ({ sight: "disk", listedTo: 0 } as const);
     const lifetime = requests.isLost(request) ? "lost" : listed && listedTo > expiresAt ? "listed" : "unseen";
-    const { state, sale, returned, isClaimed } = order().verdict(request, lifetime, sight);
+    const verdict = order().verdict(request, lifetime, sight);
+    const { state, sale, returned, isClaimed } = verdict;
     if (state === "open") {
       if (sale !== "open" && !isOver && !isClaimed) return { state, expiresAt, isSalePaid: true };
       if (isOver && !isClaimed && !isInDoubt()) requests.inquire(request);
@@ -215,7 +217,7 @@ export class Judge {
     requests.endInquiry(request);
     if (state !== "paid") {
       if (sale !== "open") return { state, expiresAt, isSalePaid: true };
-      const isSure = sight === "whole" || this.till.isAbreast();
+      const isSure = !mayBePaid(verdict) && (sight === "whole" || this.till.isAbreast());
       return isSure ? { state, expiresAt } : { state, expiresAt, isSalePaid: null };
     }
     const payments = order()
@@ -224,16 +226,29 @@ export class Judge {
     return { state, payments, returned };
   }
 
-  /** The payment of which a sale's refund with this number is made. */
-  async toRefund(request: PaymentRequest, number: number | undefined, signal: AbortSignal): Promise<Hex> {
+  /** The payment of which a sale's refund is made. A till that can refund is paying any duplicate back already. */
+  async toRefund(request: PaymentRequest, signal: AbortSignal): Promise<Hex> {
     const { amount, reference } = request;
     const order = () => this.till.requests.orderOf(utf8ToBytes(reference));
     const topic = { order, payments: () => order().paymentsOf(amount), request, awaitsLaggards: true };
     const { sight } = await this.#consult(topic, GLANCE_MS, signal);
-    const chosen = order().toRefund(amount, number);
-    // With two, another device may have made this refund of the other.
-    if (chosen && (sight === "whole" || topic.payments().length === 1)) return chosen.id;
-    if (sight === "whole" && order().inDoubt.length === 0)
+    const found = order().toRefund(this.till.network, amount);
+    if (typeof found === "object") {
+      if ("ambiguous" in found) {
+        const why = `${reference} was paid more than once, and one payment has been refunded in full, perhaps by this very refund`;
+        const advice = `see what has gone back of each, and refund by the payment's id: ${found.ambiguous.join(", ")}`;
+        throw new TallylineError("paid_twice", `${why}; ${advice}`);
+      }
+      if ("duplicate" in found) {
+        const why = `${reference} was paid twice, and payment ${found.duplicate.id} must go back first`;
+        throw new TallylineError("duplicate_owed", why, true);
+      }
+      // With two, another device may have refunded the other.
+      const isSure = sight === "whole" || topic.payments().length === 1;
+      // Format 1 saved only the start of its sale's id.
+      if (isSure && topic.payments().some(({ id }) => id === found.payment)) return found.payment;
+    }
+    if (found === "unpaid" && sight === "whole" && order().inDoubt.length === 0)
       throw new TallylineError("unpaid", `${reference} is not paid, so there is nothing to refund`);
     throw new TallylineError("no_archive", `too few archives have shown the payments for ${reference}`, true);
   }

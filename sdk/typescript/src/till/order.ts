@@ -2,7 +2,8 @@
 
 import { type PayBacks, returnedBy } from "../client/search.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
-import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
+import type { Network } from "../protocol/network.js";
+import { AUTOMATIC, isABanksReturn, payBackOf } from "../protocol/payback.js";
 import { Terms } from "../protocol/payment.js";
 import { base64 } from "../protocol/platform.js";
 import { referenceText } from "../protocol/reference.js";
@@ -24,7 +25,8 @@ import {
   type Sale,
   type SalePayment,
   type Sight,
-  soldBy,
+  type ToRefund,
+  toRefund,
   type Verdict,
 } from "./sale.js";
 
@@ -131,15 +133,15 @@ export class OrderRecord {
     return judge(lacksItsSale ? { amount, asked, payments: [], sight } : { ...sale, asked });
   }
 
-  /** The payment of which a refund of the sale is made. A wallet then keeps that one, since it has the greater refund. */
-  toRefund(amount: bigint, number: number | undefined): Received | undefined {
-    const payments = this.paymentsOf(amount);
-    // The later parts of a payment that was turned down have numbers too.
-    const hasIt = ({ id }: Received) =>
-      !this.#wasTurnedDown(id) &&
-      [...this.payBacksOf(id).values()].some((it) => payBackOf(it)?.number === number);
-    const sale = soldBy(this.#sale(amount, "disk"));
-    return payments.find(hasIt) ?? payments.find(({ id }) => id === sale);
+  /** What a refund by the label means. */
+  toRefund(network: Network, amount: bigint): ToRefund {
+    const byBank = (id: Hex) =>
+      returnedBy(new Map([...this.payBacksOf(id)].filter(([, terms]) => isABanksReturn(network, terms))));
+    const ids = this.paymentsOf(amount).map(({ id }) => id);
+    return toRefund(
+      this.#sale(amount, "disk"),
+      ids.filter((id) => byBank(id) >= amount),
+    );
   }
 
   /** What a payment is that names this order. */

@@ -122,6 +122,32 @@ export function judge(sale: Sale): Verdict {
   };
 }
 
+/** Whether the sale is open only because the archives have yet to show whether a payment's request was given up. */
+export const mayBePaid = ({ sale, rulings }: Verdict): boolean =>
+  sale === "open" && rulings.some(({ debt }) => debt === "unknown");
+
+/**
+ * It is `unknown` until the archives show whether a payment's request was given up. A `duplicate` must go back first, or a whole refund
+ * would make it the sale. It is `ambiguous` if the merchant has refunded one of several in full, as the sale or as its duplicate.
+ */
+export type ToRefund =
+  { payment: Hex } | "unpaid" | "unknown" | { duplicate: { id: Hex; kept: Hex } } | { ambiguous: Hex[] };
+
+/**
+ * What a refund by the label means. A refund in the log names a payment and no sale, so a label stands for a payment only once every
+ * other has been turned down, or is among those that the bank has returned in full. The cases are in vectors/refunds.jsonl.
+ */
+export function toRefund(sale: Sale, returnedByBank: Hex[]): ToRefund {
+  const [own, kept] = [candidatesOf(sale).filter(({ id }) => !returnedByBank.includes(id)), soldBy(sale)];
+  const [first, second] = own;
+  if (sale.fixed) return { payment: sale.fixed };
+  if (own.some((it) => it.givingUp === "possible")) return "unknown";
+  if (!kept) return "unpaid";
+  if (!first || !second) return { payment: first?.id ?? kept };
+  if (own.some((it) => it.returned >= sale.amount)) return { ambiguous: own.map(({ id }) => id) };
+  return { duplicate: { id: first.id === kept ? second.id : first.id, kept } };
+}
+
 /** What a till says has gone back of a payment's `amount`, given the sum that it knows of. */
 export function vouchedFor(sight: Sight, returned: bigint, amount: bigint): bigint | null {
   return sight === "whole" || returned >= amount ? returned : null;
@@ -167,7 +193,7 @@ function keptOf(sale: Sale): Kept {
 }
 
 /** The payment that stands for the sale at this till, if the sale is paid. Another till may have another. */
-export function soldBy(sale: Sale): Hex | undefined {
+function soldBy(sale: Sale): Hex | undefined {
   const kept = keptOf(sale);
   if (kept.isKnown) return kept.id;
   // A refunded payment stays the sale's until another is known to take its place.

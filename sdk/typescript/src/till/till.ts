@@ -279,12 +279,12 @@ export class Till {
     // A bank pays back whatever comes to an account that it has not opened.
     if (this.#options.wallet) await this.#askBank();
     const latest = this.#requests.find(order.reference);
-    const isClosed = !latest && (await this.#checkup.isClosed());
+    const isNew = !latest || (order.expiresAt ?? latest.expiresAt) !== latest.expiresAt;
+    const isClosed = isNew && (await this.#checkup.isClosed());
     this.#ensureOpen();
     ensure(!isClosed, "account_closed", "the bank has closed this account, so it could pay nothing back");
-    ensure(latest || !this.#passes.isShutOut, "other_key", SHUT_OUT.message);
-    if (!latest || (order.expiresAt ?? latest.expiresAt) !== latest.expiresAt)
-      await this.#refuseIfDoubtful(order);
+    ensure(!isNew || !this.#passes.isShutOut, "other_key", SHUT_OUT.message);
+    if (isNew) await this.#refuseIfDoubtful(order);
     this.#ensureOpen();
     const request = this.#requests.open(order);
     await this.#writer.saved();
@@ -319,8 +319,8 @@ export class Till {
   }
 
   /**
-   * Refunds all or part of a sale, as `wallet.refund` does a payment. If the sale was paid twice, this chooses the payment that the shop
-   * keeps. The till needs its `wallet`.
+   * Refunds all or part of a sale, as `wallet.refund` does a payment. If the sale was paid twice, it throws `duplicate_owed` until the
+   * till has paid one back, and `paid_twice` if you have refunded one in full. The till needs its `wallet`.
    */
   async refund(
     reference: string,
@@ -330,7 +330,7 @@ export class Till {
     const { wallet } = this.#options;
     ensure(wallet, "no_wallet", "only a till that has the account's `wallet` can refund");
     const scope = new Scope(this.#scope.signal);
-    const choosing = this.#judge.toRefund(this.#requests.get(reference), number, scope.signal);
+    const choosing = this.#judge.toRefund(this.#requests.get(reference), scope.signal);
     const id = await until(choosing, waiting.signal).finally(scope.end);
     this.#ensureOpen();
     return wallet.refund((await this.#receiptOf(id)) ?? id, { amount, number }, waiting);

@@ -1,10 +1,15 @@
 // What a pay-back needs. Together, the pay-backs of one payment never exceed it. No I/O, and time is an argument.
 
 import { ensure, TallylineError } from "../error.js";
-import { parseAccount } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { AUTOMATIC, canBePaidBack, payBackOf, payBackReference } from "../protocol/payback.js";
+import {
+  AUTOMATIC,
+  canBePaidBack,
+  isABanksReturn,
+  payBackOf,
+  payBackReference,
+} from "../protocol/payback.js";
 import type { Terms } from "../protocol/payment.js";
 import { greatest } from "../protocol/range.js";
 import { ensureAmount, follow } from "./bills.js";
@@ -76,12 +81,8 @@ export class RefundTask implements Task {
     return this.ledger.about(id).filter(({ payment }) => payment.terms.payee === terms.payer);
   }
 
-  /** What the bank has returned counts against the payment, and is none of the merchant's refunds, whatever its number. */
-  readonly #isTheMerchants = (it: OutgoingPayment): boolean => {
-    const { payer, allowance } = it.payment.terms;
-    if (numberOf(it) === AUTOMATIC || allowance.signer === null) return true;
-    return allowance.signer !== this.network.bankKey(parseAccount(payer).bank, allowance.term);
-  };
+  readonly #isTheMerchants = (it: OutgoingPayment): boolean =>
+    !isABanksReturn(this.network, it.payment.terms);
 
   earlier(): ReturnType<Task["earlier"]> {
     const { amount, number } = this.#wanted;

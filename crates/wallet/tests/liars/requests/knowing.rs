@@ -60,7 +60,7 @@ async fn a_closed_shop_opens_no_sale_five_seconds_later_nor_after_a_restart_with
     file.banks[0].http = Some(serve_routes(Router::new().fallback(bank)).await);
     shop.network = Arc::new(Network::new(file).unwrap());
     let requests = shop.requests();
-    requests.open(PRICE, "tea", LONG).await.unwrap();
+    let tea = requests.open(PRICE, "tea", LONG).await.unwrap();
     *code.lock() = Some("account_closed");
     let is_refused = async |requests: &Requests, label: String| {
         matches!(requests.open(PRICE, &label, LONG).await, Err(Error::Declined(Declined::Closed)))
@@ -76,6 +76,8 @@ async fn a_closed_shop_opens_no_sale_five_seconds_later_nor_after_a_restart_with
         assert!(number < 20, "it goes on selling");
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
+    let again = requests.open_until(PRICE, "tea", tea.expires_at - Duration::from_secs(1), LONG).await;
+    assert!(matches!(again, Err(Error::Declined(Declined::Closed))));
     *code.lock() = Some("catching_up");
     assert!(is_refused(&shop.requests(), "soup".into()).await);
 }

@@ -179,13 +179,13 @@ pub async fn refund(
     answer
 }
 
-/// Refunds all or part of a sale, once for each number. If the sale was paid twice, this chooses the payment that the shop keeps.
+/// Refunds all or part of a sale, once for each number. If the sale was paid twice, the duplicate goes back first.
 #[utoipa::path(put, path = "/v1/sales/{label}/refunds/{number}", request_body = NewRefund,
     params(("label" = String, Path), ("number" = u16, Path, description = "From 1"), Waiting),
     responses(
         (status = 200, description = "The refund is final", body = Outgoing),
         (status = 202, description = "It is signed and may still go through. Ask again", body = Outgoing),
-        (status = "default", description = "`unknown_sale`, `unpaid`, `unavailable`, or as for a payment's refund", body = Problem, content_type = "application/problem+json"),
+        (status = "default", description = "`unknown_sale`, `unpaid`, `paid_twice` if one of two payments has been refunded in full, `unavailable`, or as for a payment's refund", body = Problem, content_type = "application/problem+json"),
     )
 )]
 pub async fn refund_sale(
@@ -194,7 +194,7 @@ pub async fn refund_sale(
     waiting: Query<Waiting>,
     asked: Json<NewRefund>,
 ) -> Answer {
-    let id = shop.requests.payment_to_refund(shop.wallet()?, &label, Some(number.get())).await;
+    let id = shop.requests.payment_to_refund(shop.wallet()?, &label).await;
     let id = id.map_err(|error| shop.problem(error))?;
     refund(State(shop), Path((id, number)), waiting, asked).await
 }

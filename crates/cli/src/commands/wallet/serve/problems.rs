@@ -70,6 +70,7 @@ impl Shop {
             Error::DoubtfulPayment(_) => (StatusCode::CONFLICT, "doubtful_payment"),
             Error::BankRefused(_) => (StatusCode::CONFLICT, "bank_refused"),
             Error::NotRevocable => (StatusCode::CONFLICT, "cannot_give_up"),
+            Error::PaidTwice(_) => (StatusCode::CONFLICT, "paid_twice"),
             Error::Unpaid => (StatusCode::CONFLICT, "unpaid"),
             Error::NotOpened => (StatusCode::CONFLICT, "unknown_account"),
             Error::OtherTill(_) => (StatusCode::CONFLICT, "other_till"),
