@@ -34,7 +34,7 @@ impl Requests {
             tried.push(id);
             let pay_backs = PayBacks { requests: self.clone(), inquirer: self.inquirer.clone() };
             // Another till may return the other payment meanwhile, so the receipts say how this went.
-            if let Ok(duplicate) = wallet.fetch_receipt(id).await {
+            if let Ok(Some(duplicate)) = self.inquirer.receipt(id).await {
                 drop(Box::pin(pay_backs.turn_down(&duplicate, vec![kept])).await);
             }
         }

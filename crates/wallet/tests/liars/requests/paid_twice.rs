@@ -67,7 +67,7 @@ async fn a_till_that_doubts_another_codes_payment_does_not_call_the_sale_unpaid(
     let (folder, wallet) = (tempfile::tempdir().unwrap(), shop.wallet.clone());
     let server = Requests::new(&folder, shop.network.clone(), shop.sample.account(0));
     server.use_wallet(move || std::future::ready(Ok(wallet.clone())));
-    let paid = shop.pay(1, &server.open(PRICE, "tea", LONG).await.unwrap(), right);
+    let paid = shop.pay(1, &server.open_revocable(PRICE, "tea", LONG).await.unwrap(), right);
     // No list can reach these votes, so none rules out that the code was given up first.
     shop.show(0..3, &[&shop.confirmed_at(paid, |_| SystemClock.now() + LONG / 2)]);
     until(async || !requests.standing(expired.reference).await.unwrap().payments.is_empty()).await;
