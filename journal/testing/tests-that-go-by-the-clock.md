@@ -7,9 +7,9 @@
 | Test | Cause | What was done |
 |---|---|---|
 | Any that reads `Background::events` late, such as `every_validator_changes_its_key_under_load` | The 120 s for the events to come began when the reader was made, so the whole test had to fit into them. | Only the time spent reading counts. Every other step has its own 120 s, as in all other tests. A checker (a model) rightly calls this looser: the test as a whole has no limit now. It never meant to judge that. |
-| `no_device_calls_a_bill_unpaid…` | Ten seconds into an outage no archive shows a wallet's payments, and the test needs them to. | It checks that the archives still answered, before it looks at what the wallet said. If they did not, it sets the outage up again. |
+| `no_device_calls_a_bill_unpaid…` | Ten seconds into an outage no archive shows a wallet's payments, and the test needs them to. | If the archives had stopped answering, it requires that the wallet claimed nothing, and sets the outage up again. My first version let such a run say anything, which a checker (a model) caught. |
 | `reads_that_come_together…` | It slept for a second, for earlier polls to arrive. | It makes one more read. Each archive has one poll at a time, so none is on its way after that. |
-| The SDK's "fetches the next allowance…" | The bank had 2 s to answer. | It waits for the answer, and then for the same 2 s, in which a second request would still show. |
+| The SDK's "fetches the next allowance…" | The bank had 2 s to answer. | It waits for the answer, and then for the same 2 s, in which a second request would still show. It no longer limits how soon the bank is asked. |
 | The SDK's "gets a turn from a device that pays faster than it reads", which failed here | A late wallet posts its payment to an archive, and the mock archive parsed that body as JSON. | Three mocks that did so now take such a request. |
 | `the_next_allowance_is_fetched…` | **A stall of a second makes a payment late, and a late wallet asked the archives.** Stopping the test's process at random for 10 ms to 1.2 s failed it in 9 runs of 120, each with 4 to 6 questions to the archive. | The test is right, and is unchanged. The cause is the product's, and belongs to [the retry rule](../overload/one-retry-rule.md). It is still there: under the new rule 20 runs of 120 failed so. |
 | `migrate` within 120 s | It makes 528 syncs in a row, for a whole network's folders. | Unchanged. It fails only once a sync takes 227 ms, which took 70 networks on one disk. |

@@ -154,8 +154,8 @@ fn no_device_calls_a_bill_unpaid_that_is_live_or_may_be_paid() {
     let one = "pay --dir . --from alice --json --to bob --amount 2 --reference wage-0";
     let from =
         |rig: &Rig, name, line: &str| rig.run(&(line.replace("alice", name) + " --timeout-s 1")).expect(1);
-    // Ten seconds into an outage the archives show a wallet nothing more. A network on which the laptop had not asked by then is of
-    // no use here, whatever it said.
+    // Ten seconds into an outage the archives show a wallet nothing more. A laptop that asks later must still claim nothing, but
+    // cannot name the payment, so the outage is then set up again.
     let (mut rig, said) = eventually("the laptop asks while the archives answer", || {
         let mut rig = Rig::whole();
         rig.wallet("alice", "balance");
@@ -169,6 +169,8 @@ fn no_device_calls_a_bill_unpaid_that_is_live_or_may_be_paid() {
         });
         from(&rig, "laptop", PAY);
         let said: serde_json::Value = serde_json::from_str(&from(&rig, "laptop", one).stdout).unwrap();
+        assert_eq!(rig.reported("pending"), 3);
+        assert!(said["error"] == "timed_out" || said["error"] == "unknown", "{said}");
         archives_answer().then_some((rig, said))
     });
     let report = fs::read_to_string(rig.devnet.dir().join("paid.csv")).unwrap();

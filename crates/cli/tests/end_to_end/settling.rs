@@ -144,20 +144,10 @@ fn a_cut_or_a_cut_off_that_is_given_again_adds_a_statement_only_for_a_new_receip
 #[test]
 fn a_cut_off_needs_no_archive_and_a_payment_with_a_hidden_vote_is_settled_once_the_logs_complete_it() {
     let mut rig = Rig::without_banks();
-    // The liar's program is honest, and would halt if an archive's first answer had the hidden vote. So it hears the first archive
-    // now, and is then paused and not restarted.
-    rig.kill(Role::Archive, 2..3);
-    crate::amnesia::wait_until_excused(&rig, 1);
-    rig.kill(Role::Archive, 1..2);
-    rig.processes.pause(Role::Validator.node(4)).unwrap();
-    rig.kill(Role::Validator, 5..6);
-    let receipt = receipt_with_a_hidden_vote(&rig);
-    post_to_the_first_archive(&rig, receipt);
+    stop_with_a_receipt_at_one_archive(&mut rig);
     std::thread::sleep(std::time::Duration::from_secs(3));
     let until = format!("--until {}", SystemClock.now());
-    rig.processes.resume(Role::Validator.node(4)).unwrap();
-    rig.restart(Role::Validator, 5..6);
-    rig.wait_ready();
+    go_on(&mut rig);
 
     let with_the_receipt = settle(&rig, &until).expect(0);
     assert!(with_the_receipt.stderr.contains("1 payments are final"), "{with_the_receipt:?}");
@@ -175,14 +165,11 @@ fn a_cut_off_needs_no_archive_and_a_payment_with_a_hidden_vote_is_settled_once_t
 #[test]
 fn a_receipt_that_two_cut_offs_leave_out_is_saved_for_the_banks_to_give() {
     let mut rig = Rig::without_banks();
-    rig.kill(Role::Archive, 1..3);
-    let receipt = with_a_hidden_vote(&mut rig);
+    let receipt = stop_with_a_receipt_at_one_archive(&mut rig);
     let file = format!("books/left-over/{}.receipt", receipt.0.payment.id(rig.devnet.network()));
-    post_to_the_first_archive(&rig, receipt);
     std::thread::sleep(std::time::Duration::from_secs(3));
     let [first, second] = [SystemClock.now() - std::time::Duration::from_secs(1), SystemClock.now()];
-    rig.restart(Role::Validator, 4..6);
-    rig.wait_ready();
+    go_on(&mut rig);
     for (cut_off, is_saved) in [(first, false), (second, true)] {
         assert_eq!(settle(&rig, &format!("--until {cut_off}")).json()["payments"], 0);
         assert_eq!(rig.devnet.dir().join(&file).exists(), is_saved);
@@ -193,6 +180,26 @@ fn a_receipt_that_two_cut_offs_leave_out_is_saved_for_the_banks_to_give() {
     );
     assert_eq!(settle(&rig, &format!("--until {second} --receipt {file}")).json()["payments"], 1);
     settle(&rig, "--check").expect(0);
+}
+
+/// Leaves the network with no quorum, and the only live archive with a receipt that has a hidden vote.
+fn stop_with_a_receipt_at_one_archive(rig: &mut Rig) -> Receipt {
+    // The liar's program is honest, and would halt if an archive's first answer had the hidden vote. So it hears the first archive
+    // now, and is then paused and not restarted.
+    rig.kill(Role::Archive, 2..3);
+    crate::amnesia::wait_until_excused(rig, 1);
+    rig.kill(Role::Archive, 1..2);
+    rig.processes.pause(Role::Validator.node(4)).unwrap();
+    rig.kill(Role::Validator, 5..6);
+    let receipt = receipt_with_a_hidden_vote(rig);
+    post_to_the_first_archive(rig, receipt.clone());
+    receipt
+}
+
+fn go_on(rig: &mut Rig) {
+    rig.processes.resume(Role::Validator.node(4)).unwrap();
+    rig.restart(Role::Validator, 5..6);
+    rig.wait_ready();
 }
 
 fn post_to_the_first_archive(rig: &Rig, receipt: Receipt) {
