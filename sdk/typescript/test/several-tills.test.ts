@@ -234,7 +234,7 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     await devnet.archived((await pay(lane, uri)).id);
     await eventually("the sale is paid", async () => {
       const outcome = await lane.outcome("tea", patiently());
-      ok(outcome.state === "expired" && outcome.isSalePaid !== undefined);
+      ok(outcome.state === "expired" && outcome.isSalePaid !== undefined, "it says that the sale is unpaid");
       return outcome.isSalePaid;
     });
   });
