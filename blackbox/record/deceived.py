@@ -105,8 +105,12 @@ class Deceived:
         for number, gateways.trick in enumerate(itertools.cycle(TRICKS)):
             if number and not self.session.running():
                 return
-            bill = self.market.account, PRICE, f"bill-{number}"
-            await purse.insist(*bill, trick=gateways.trick, timed=True, owed=True, **route)
+            # A wallet rightly pays through an archive if the recorder, which plays every gateway, is late to take its call.
+            for again in ("", "-again", "-once-more"):
+                bill = self.market.account, PRICE, f"bill-{number}{again}"
+                await purse.insist(*bill, trick=gateways.trick, timed=True, owed=True, **route)
+                if gateways.trick in gateways.played:
+                    break
             await asyncio.sleep(0.2)
 
     async def _trust_nobody(self) -> None:

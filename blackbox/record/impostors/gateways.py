@@ -42,6 +42,7 @@ class Gateways:
         self.session, self.other = session, other
         self.trick, self.both = TRICKS[0], False
         self.tricksters: dict[str, int] = {}
+        self.played: set[str | None] = set()
         self._answering: set[asyncio.Task] = set()
 
     async def open(self) -> list[dict]:
@@ -65,6 +66,7 @@ class Gateways:
         """The trick to play, if any, and the receipt to show."""
         trick = self.trick if self.tricksters.setdefault(payment.id, index) == index or self.both else None
         self.session.journal.write("shown", id=payment.id, payer=str(payment.payer), trick=trick)
+        self.played.add(trick)
         if trick in KEPT_BACK:
             return trick, self.other.claiming(payment) if trick == "another's votes" else self.other
         if not (pieces := await self._really(payment)):
