@@ -45,7 +45,7 @@ The fourth row is the one place where a bad backup is still worse than none: eve
 
 ## An archive on a backup
 
-An archive could not tell a backup from a restart, and [guesses had stopped sound archives](../bugs/N12-archive-restarts-beside-a-dead-one.md). A file in the journal now holds its own inode and time of birth, which no copy keeps. A copy is treated like an empty disk.
+An archive could not tell a backup from a restart, and [guesses had stopped sound archives](../bugs/N12-archive-restarts-beside-a-dead-one.md). A file in the journal now holds its own inode and time of birth, which no copy keeps. A copy is treated like an empty disk, and so is [a journal with no such file](../bugs/R3-an-older-backup-passed-for-an-original.md).
 A snapshot of the whole disk still passes, and so does a backup that is copied over the very files. Refusing evidence whenever any archive is uncopied would cover those, but would bring back that older bug.
 
 ## Not fixed: the same entry rots at a majority of the archives

@@ -69,8 +69,10 @@ fn open_on(
     if !journal.try_exists()? {
         cold.restore_journal(&journal)?;
     }
-    if origin::is_a_copy(&journal)? {
-        tracing::warn!("the journal is a copy, so it may lack what the other archives have");
+    if origin::may_be_a_copy(&journal)? {
+        tracing::warn!(
+            "the journal is a copy or an earlier release's, so it may lack what the other archives have"
+        );
         Journal::mark_refilling(&journal)?;
     }
     let has_index = index.try_exists()?;

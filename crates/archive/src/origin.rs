@@ -11,10 +11,10 @@ use std::time::UNIX_EPOCH;
 
 const ORIGIN: &str = "origin";
 
-/// Whether the folder was marked somewhere else. One that an earlier release wrote has no mark.
-pub(crate) fn is_a_copy(folder: &Path) -> io::Result<bool> {
+/// Whether there is a folder that was not marked where it is. An earlier release left no mark, and so neither do its backups.
+pub(crate) fn may_be_a_copy(folder: &Path) -> io::Result<bool> {
     match File::open(folder.join(ORIGIN)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        Err(error) if error.kind() == ErrorKind::NotFound => folder.try_exists(),
         file => {
             let (file, said) = (file?, fs::read(folder.join(ORIGIN)));
             Ok(said.ok() != Some(identity(&file)?.into_bytes()))
@@ -24,7 +24,7 @@ pub(crate) fn is_a_copy(folder: &Path) -> io::Result<bool> {
 
 /// Makes the folder an original, unless it is one.
 pub(crate) fn mark(folder: &Path) -> io::Result<()> {
-    if folder.join(ORIGIN).try_exists()? && !is_a_copy(folder)? {
+    if !may_be_a_copy(folder)? {
         return Ok(());
     }
     let unfinished = folder.join(ORIGIN).with_extension("new");

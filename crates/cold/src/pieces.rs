@@ -176,6 +176,20 @@ impl ColdStore {
         self.fetch_piece(file.piece(index))
     }
 
+    /// Whether a stored file begins with every byte of an `earlier` one, which need not be readable itself.
+    pub fn begins_with(&self, file: &ColdFile, earlier: &ColdFile) -> io::Result<bool> {
+        if file.bytes < earlier.bytes {
+            return Ok(false);
+        }
+        for index in (0..earlier.hashes.len()).filter(|&at| file.hashes[at] != earlier.hashes[at]) {
+            let Piece { hash, bytes } = earlier.piece(index);
+            if Hash::of(&list_of(&self.fetch(file, index)?[..bytes as usize])) != hash {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     fn fetch_piece(&self, piece: Piece) -> io::Result<Bytes> {
         let mut blocks = self.part(piece, 0..piece.list().end)?.ok_or(piece.hash.damage())?;
         let list = blocks.split_off(piece.bytes as usize);

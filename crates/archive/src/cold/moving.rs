@@ -50,7 +50,7 @@ pub(crate) async fn keep_moving(store: &Store, metrics: &Metrics) -> Result<()> 
     background::lower_priority();
     let (mut mover, mut stocktaker) = (Mover::default(), Stocktaker::default());
     loop {
-        let is_in_reach = stocktaker.take_turn(store);
+        let is_in_reach = stocktaker.take_turn(store, &mut mover);
         if !is_in_reach {
             metrics.cold_failing.set(1);
         }
@@ -83,6 +83,17 @@ impl Mover {
         })?;
         self.rested_at = (!has_more).then_some(periods);
         Ok(true)
+    }
+
+    /// Forgets what it has published if the storage no longer has that, so that the next turn stores it again.
+    pub(super) fn take_stock(&mut self, store: &Store) -> io::Result<()> {
+        let published = self.published.as_ref().filter(|it| **it != Catalogue::default());
+        let Some((published, catalogues)) = published.zip(store.cold.catalogues()) else { return Ok(()) };
+        if !is_there(published, &catalogues)? {
+            tracing::error!("cold storage has lost a catalogue or some of the index, which is stored again");
+            *self = Self::default();
+        }
+        Ok(())
     }
 
     fn work(
@@ -125,13 +136,28 @@ impl Mover {
     }
 }
 
+fn is_there(published: &Catalogue, catalogues: &Catalogues) -> io::Result<bool> {
+    for found in newest_first(catalogues)? {
+        let (_, found) = found?;
+        if found.covers(published) && (published.index.is_none() || found.index == published.index) {
+            return has_its_index(published, catalogues);
+        }
+    }
+    Ok(false)
+}
+
+fn has_its_index(catalogue: &Catalogue, catalogues: &Catalogues) -> io::Result<bool> {
+    Ok(catalogue.index_pieces().is_subset(&catalogues.store.pieces()?))
+}
+
 /// The newest catalogue, if all its periods are this journal's. Any other is set aside, since nothing else has the names of its pieces.
 fn to_go_on_from(catalogues: &Catalogues, stored: &Files) -> io::Result<Catalogue> {
     let Some((object, newest)) = newest_first(catalogues)?.next().transpose()? else {
         return Ok(Catalogue::default());
     };
     if newest.periods.iter().all(|(name, file)| stored.get(name) == Some(file)) {
-        return Ok(newest);
+        let has_index = has_its_index(&newest, catalogues)?;
+        return Ok(Catalogue { index: newest.index.filter(|_| has_index), ..newest });
     }
     tracing::warn!(
         catalogue = object.name,

@@ -57,17 +57,14 @@ impl Cold {
 
     /// The indexes in cold storage that may fit this journal, best first.
     ///
-    /// There are none after a second damaged index, since the stored one may have the same damage. Nor are there for a journal with known
-    /// damage: its index is removed in order to have it salvaged.
+    /// There are none after a second damaged index, since the stored one may have the same damage. Nor are there for a journal that is still
+    /// damaged: its index is removed in order to have it salvaged. What was only in the wrong place reads again, and is no such damage.
     pub fn saved_indexes(&self, journal: &Journal) -> Result<Vec<SavedIndex>> {
         let Some((catalogues, tier)) = self.catalogues().zip(journal.tier.as_ref()) else {
             return Ok(Vec::new());
         };
         let stored = tier.stored();
-        if stored.is_empty()
-            || self.bad_indexes.load(Ordering::Relaxed) > 1
-            || !journal.damage.lock().is_empty()
-        {
+        if stored.is_empty() || self.bad_indexes.load(Ordering::Relaxed) > 1 {
             return Ok(Vec::new());
         }
         match indexes_within(&catalogues, &stored) {
@@ -75,6 +72,7 @@ impl Cold {
                 tracing::warn!(%error, "cold storage cannot be used, so the index is built from the journal");
                 Ok(Vec::new())
             }
+            Ok(found) if !found.is_empty() && is_still_damaged(journal)? => Ok(Vec::new()),
             found => found.map_err(Error::Cold),
         }
     }
@@ -83,6 +81,20 @@ impl Cold {
         Index::erase(folder)?;
         Ok(self.catalogues().map_or(Ok(()), |it| lay_out(folder, &it.store, &saved.files))?)
     }
+}
+
+fn is_still_damaged(journal: &Journal) -> Result<bool> {
+    let stretches = journal.damage.lock().stretches();
+    for (mut at, end) in stretches {
+        while at < end {
+            match journal.end_if_whole(at) {
+                Ok(Some(next)) => at = next,
+                Err(error) if error.is_given_up() => return Err(error),
+                _ => return Ok(true),
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// The periods since the index's checkpoint are about to be replayed, so they are fetched. The journal ends before any of them that is

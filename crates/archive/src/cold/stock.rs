@@ -1,4 +1,4 @@
-//! Taking stock: whether cold storage still has every piece of every stored period.
+//! Taking stock: whether cold storage still has every piece of every stored period, the catalogue that names them, and the index.
 //!
 //! An operator replaces one archive's disk once the others are ready. So an archive whose only copy of some history is in cold storage
 //! is not ready until a listing has shown all of that, at each start and again and again afterwards. A listing shows no rot, which the
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use tallyline_cold::TieredDisk;
 
+use super::Mover;
 use crate::disk::PeriodFile;
 use crate::store::Store;
 
@@ -67,9 +68,9 @@ pub(super) struct Stocktaker {
 
 impl Stocktaker {
     /// Says whether the storage is in reach.
-    pub fn take_turn(&mut self, store: &Store) -> bool {
+    pub fn take_turn(&mut self, store: &Store, mover: &mut Mover) -> bool {
         let Some(tier) = &store.journal.tier else { return true };
-        let Err(error) = self.do_what_is_due(store, tier) else { return true };
+        let Err(error) = self.do_what_is_due(store, tier, mover) else { return true };
         if !store.cold.is_stopping() {
             tracing::error!(%error, "cannot tell what cold storage has; trying again");
         }
@@ -77,29 +78,31 @@ impl Stocktaker {
         false
     }
 
-    fn do_what_is_due(&mut self, store: &Store, tier: &TieredDisk) -> io::Result<()> {
+    fn do_what_is_due(&mut self, store: &Store, tier: &TieredDisk, mover: &mut Mover) -> io::Result<()> {
         let is_due = |at: Option<Instant>| at.is_none_or(|at| at <= Instant::now());
         if is_due(self.probe) {
             tier.store().check_readable()?;
             self.probe = Some(Instant::now() + PROBE_EVERY);
         }
         if is_due(self.listing) {
-            self.listing = Some(take(store, tier)?);
+            let began = Instant::now();
+            take(store, tier)?;
+            mover.take_stock(store)?;
+            self.listing = Some(Instant::now() + REST * began.elapsed());
         }
         Ok(())
     }
 }
 
-/// Returns when it is next due.
-fn take(store: &Store, tier: &TieredDisk) -> io::Result<Instant> {
-    let (began, found) = (Instant::now(), find_lost(tier)?);
+fn take(store: &Store, tier: &TieredDisk) -> io::Result<()> {
+    let found = find_lost(tier)?;
     let before = std::mem::replace(&mut *store.cold.stock.lock(), Stock::Lacks(found.clone()));
     let is_news = |name: &&String| !matches!(&before, Stock::Lacks(known) if known.contains(*name));
     for period in found.iter().filter(is_news).filter_map(|name| PeriodFile::parse(name)) {
         tracing::error!(period.name, "cold storage has lost some of a period");
         store.journal.note_unread(period.addresses.start);
     }
-    Ok(Instant::now() + REST * began.elapsed())
+    Ok(())
 }
 
 /// A period that still has a local copy is stored again instead.

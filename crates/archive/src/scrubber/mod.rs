@@ -67,6 +67,7 @@ pub(crate) async fn run(store: &Store, metrics: &Metrics, identity: &SecretKey) 
     tokio::select! {
         never = scrubber.keep_reading() => never,
         never = scrubber.keep_reading_recent(recent::AGE) => never,
+        never = scrubber.keep_reading_suspects() => never,
         never = scrubber.keep_mending() => never,
         never = scrubber.keep_packing() => never,
         never = scrubber.keep_finding_needed() => never,
@@ -134,6 +135,17 @@ impl<'a> Scrubber<'a> {
             }
             from = Address(0);
             self.rest(BETWEEN_SCANS).await;
+        }
+    }
+
+    /// A scan could take hours to come to a file in which a read has failed. All of it is read, since a damaged index may have given
+    /// an address at which no entry begins.
+    async fn keep_reading_suspects(&self) -> Result<()> {
+        loop {
+            for Range { start, end } in self.store.journal.take_suspect_files() {
+                self.read(start, end).await;
+            }
+            self.rest(POLL).await;
         }
     }
 

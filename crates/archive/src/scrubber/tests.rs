@@ -139,6 +139,25 @@ async fn rot_in_a_new_entry_stops_the_pruning_before_a_scan_comes_to_it() {
 }
 
 #[tokio::test]
+async fn a_failed_read_raises_the_alarm_before_a_scan_comes_to_it_unless_its_address_was_wrong() {
+    for is_rot in [false, true] {
+        let archive = Archive::new();
+        if is_rot {
+            archive.flip(50);
+        }
+        let (journal, scrubber) = (&archive.store.journal, archive.scrubber());
+        assert!(journal.read(Address(archive.bundles[50].0 + u64::from(!is_rot))).is_err());
+        let suspects = journal.take_suspect_files();
+        assert_eq!(suspects, [Range { start: Address(0), end: journal.written() }]);
+        scrubber.read(suspects[0].start, suspects[0].end).await;
+        assert_eq!((archive.is_known_damaged(50), archive.metrics.damaged.get()), (is_rot, is_rot.into()));
+        // Known damage is not looked for again.
+        assert_eq!(journal.read(archive.bundles[50]).is_err(), is_rot);
+        assert_eq!(journal.take_suspect_files(), []);
+    }
+}
+
+#[tokio::test]
 async fn the_alarm_outlasts_a_restart_until_all_the_damage_is_gone() {
     let mut archive = Archive::new();
     [10, 11].into_iter().for_each(|bundle| archive.flip(bundle));

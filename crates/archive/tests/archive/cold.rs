@@ -470,7 +470,7 @@ async fn an_archive_that_has_every_period_begins_again_in_a_new_place() {
 }
 
 #[tokio::test]
-async fn no_period_leaves_the_disk_for_a_place_that_lacks_the_older_ones() {
+async fn no_period_leaves_the_disk_for_a_place_that_lacks_the_older_ones_and_no_index_is_built_beside_it() {
     let (moved, [archive, _other]) = Moved::at(None, 0).await;
     let (rig, volume) = (&moved.rig, moved.place.with_file_name("volume"));
     moved.lets_go_of_all().await;
@@ -481,12 +481,44 @@ async fn no_period_leaves_the_disk_for_a_place_that_lacks_the_older_ones() {
     let payments = [&moved.payments[..], &pay(rig, 9)].concat();
     moved.saves_all().await;
     eventually("it says so", async || (moved.metric("cold_failing").await == 1).then_some(())).await;
+    alarm_becomes(rig, 0, 1).await;
     drop(archive);
     assert!(files(rig, 0, "period").iter().any(|it| holds(&fs::read(it).unwrap(), &payments[100])));
-    fs::remove_dir_all(&moved.place).and_then(|()| fs::rename(&volume, &moved.place)).unwrap();
+
+    fs::remove_dir_all(rig.data(0).join("index")).unwrap();
+    fs::remove_dir_all(&moved.place).and_then(|()| fs::create_dir(&moved.place)).unwrap();
+    let mut archive = rig.spawn(0);
+    assert!(!eventually("it exits", async || archive.0.try_wait().unwrap()).await.success());
+    fs::rename(&volume, &moved.place).unwrap();
     let _archive = rig.spawn(0);
     alarm_becomes(rig, 0, 0).await;
     assert_whole(rig, &payments).await;
+}
+
+#[tokio::test]
+async fn lost_catalogues_and_a_lost_copy_of_the_index_are_stored_again_at_once() {
+    let (moved, [archive, other]) = Moved::new(0).await;
+    let (rig, own) = (&moved.rig, moved.catalogues());
+    moved.lets_go_of_all().await;
+    drop(archive);
+    // No further period ends, which would bring a catalogue anyway.
+    rig.configure(0, "period_kib", "1000000");
+    let archive = rig.spawn(0);
+    moved.becomes_ready().await;
+    // Time enough for it to come to rest. On a slow machine this shows less, and does not fail.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    for folder in [PIECES, "catalogues"] {
+        own.list(folder).unwrap().iter().for_each(|it| own.delete(&format!("{folder}/{}", it.name)).unwrap());
+        eventually("it is stored again", async || own.list(folder).unwrap().pop()).await;
+    }
+    drop((archive, other));
+    fs::remove_dir_all(rig.data(0)).unwrap();
+    let _archive = rig.spawn(0);
+    let receipt = format!("/v1/payments/{}/receipt", rig.id(&moved.payments[0]));
+    eventually("it has its history", async || {
+        rig.request(&receipt).send().await.ok()?.error_for_status().ok()
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -341,6 +341,15 @@ async fn an_archive_is_not_ready_until_validators_have_said_which_archives_there
 
 #[tokio::test]
 async fn an_archive_on_a_backup_waits_for_a_dead_one_that_it_would_excuse_after_a_restart() {
+    waits_on_a_backup(|_| {}).await;
+}
+
+#[tokio::test]
+async fn an_archive_on_an_earlier_releases_backup_waits_for_a_dead_one_too() {
+    waits_on_a_backup(|backup| std::fs::remove_file(backup.join("journal/origin")).unwrap()).await;
+}
+
+async fn waits_on_a_backup(change: fn(&std::path::Path)) {
     let rig = Rig::silent_with_archives(3).await;
     rig.start_heartbeats(0..6);
     let [archive, _other, third] = [rig.start(0).await, rig.start(1).await, rig.start(2).await];
@@ -355,6 +364,7 @@ async fn an_archive_on_a_backup_waits_for_a_dead_one_that_it_would_excuse_after_
 
     let backup = rig.data(0).with_file_name("backup");
     crate::faults::copy(&rig.data(0), &backup);
+    change(&backup);
     crate::faults::copy(&backup, &rig.data(0));
     let _archive = rig.start(0).await;
     lacks_archives(&rig, 1).await;

@@ -29,6 +29,23 @@ impl Catalogue {
     pub fn hashes(&self) -> BTreeSet<Hash> {
         self.files().flat_map(ColdFile::hashes).copied().collect()
     }
+
+    /// Whether its journal, as stored, has every byte of an older backup's. A journal only grows, so a byte that differs has rotted or
+    /// been repaired, and the older backup may have the only whole copy of its record.
+    pub fn has_journal_of(&self, older: &Self, store: &ColdStore) -> bool {
+        let files = BTreeSet::from_iter(older.journal.iter().flat_map(Files::keys));
+        files.into_iter().all(|name| {
+            let (mut old, new) = (older.copies_of(name).into_iter(), self.copies_of(name));
+            old.all(|old| new.iter().any(|new| store.begins_with(new, old).unwrap_or(false)))
+        })
+    }
+
+    /// The different copies of one of the journal's files.
+    fn copies_of(&self, name: &str) -> Vec<&ColdFile> {
+        let mut copies = Vec::from_iter(self.journal.iter().filter_map(|files| files.get(name)));
+        copies.dedup();
+        copies
+    }
 }
 
 /// `None` if the bank keeps no backups. Only its present key vouches for one, since an earlier key may have been stolen.

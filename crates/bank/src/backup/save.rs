@@ -95,6 +95,7 @@ pub async fn back_up(bank: &Bank, backups: Arc<Catalogues>, config: Config, shel
             is_of(&journal, old)
                 && (old.statements.is_empty() || !catalogue.statements.is_empty())
                 && saver.doubtful.is_subset(&old.hashes())
+                && catalogue.has_journal_of(old, &saver.backups.store)
         };
         saver.backups.keep_newest(KEPT, named, Catalogue::hashes, supersedes)?;
         saver.damage.map_or(Ok(()), |error| Err(error.into()))

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use reqwest::Method;
 
@@ -163,17 +164,35 @@ async fn the_books_and_the_statements_come_from_the_backup_and_are_not_built_aga
     assert_eq!(rig.json(Method::GET, path, String::new()).await, statement);
 }
 
-#[tokio::test]
-async fn a_backup_that_the_bank_did_not_write_or_cannot_reach_is_not_used() {
+#[test]
+fn a_backup_that_the_bank_did_not_write_or_cannot_reach_is_not_used() {
+    // Other tests log in this process too, so this one's lines are known by their thread.
+    const THREAD: &str = "unused-backup";
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let logger = tracing_subscriber::fmt().with_max_level(tracing::Level::ERROR).with_thread_names(true);
+    logger.with_writer(std::sync::Mutex::new(log.reopen().unwrap())).init();
+    let has_said = |reason: &str| {
+        let is_it =
+            |line: &str| [THREAD, "the backup cannot be used", reason].iter().all(|it| line.contains(it));
+        fs::read_to_string(&log).unwrap().lines().any(is_it)
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().thread_name(THREAD).enable_all().build();
+    runtime.unwrap().block_on(start_beside_unusable_backups(has_said));
+}
+
+async fn start_beside_unusable_backups(has_said: impl Fn(&str) -> bool) {
     let mut rig = Rig::with_a_backup().await;
     rig.until_backed_up(1).await;
     rig.lose_both_disks().await;
     let (catalogues, place) = (rig.in_backup("catalogues"), rig.config.backup.clone());
     catalogues.iter().for_each(|it| spoil(it));
     // With no archive that has its orders, it is never ready, and so makes no backup.
-    for backup in [Some(rig.config.data.with_file_name("unmounted")), place] {
+    let unmounted = Some(rig.config.data.with_file_name("unmounted"));
+    for (backup, reason) in [(unmounted, "unmounted"), (place, "not written with the bank's present key")] {
         rig.config.backup = backup;
+        assert!(!has_said(reason));
         rig.launch().await;
+        assert!(has_said(reason), "{reason}");
         assert_eq!(code(rig.state(0).await), "catching_up");
         assert!(!tallyline_cold::is_cold(&rig.config.mirror));
         rig.lose_both_disks().await;
@@ -353,4 +372,31 @@ async fn an_older_backup_stands_in_for_one_whose_journal_ends_in_a_damaged_piece
     rig.publish_the_banks(0);
     rig.restart_without(&[]).await;
     assert_eq!(rig.state(0).await.unwrap().limit, 1025);
+}
+
+#[tokio::test]
+async fn a_backup_stays_if_it_has_a_record_that_has_since_rotted_in_both_copies() {
+    let rig = Rig::with_a_backup().await;
+    let copies = [first_file(&rig.config.mirror), first_file(&rig.config.data.join("orders"))];
+    let mut whole = fs::read(&copies[0]).unwrap();
+    whole.truncate(whole.iter().rposition(|&it| it != 0).unwrap() / 2);
+    let is_stored =
+        || rig.in_backup("pieces").iter().any(|it| fs::read(it).is_ok_and(|it| it.starts_with(&whole)));
+    let add_and_back_up = async |name| {
+        rig.deposit(0, name, 1, TOKEN).await.unwrap();
+        rig.until_backed_up(6).await;
+    };
+    add_and_back_up("sound").await;
+    assert!(is_stored() && rig.in_backup("earlier").is_empty());
+
+    let at = whole.len() - 1;
+    for copy in copies {
+        fs::File::options().write(true).open(copy).unwrap().write_all_at(&[!whole[at]], at as u64).unwrap();
+    }
+    add_and_back_up("rotten").await;
+    assert!(is_stored());
+    // The backups that have the damage themselves do not pile up.
+    let earlier = rig.in_backup("earlier");
+    rig.until_backed_up(2).await;
+    assert_eq!(rig.in_backup("earlier"), earlier);
 }

@@ -55,6 +55,8 @@ pub(crate) struct Journal {
     held_back: Mutex<BTreeMap<u64, BTreeMap<usize, Vec<u8>>>>,
     /// For each sector in which an entry was sought in vain because of a read error, the first such address.
     unread: Mutex<BTreeMap<u64, Address>>,
+    /// For each file in which an entry has failed to read, the last such address, until the scrubber takes it.
+    suspects: Mutex<BTreeMap<u64, Address>>,
     is_refilling: AtomicBool,
 }
 
@@ -84,6 +86,7 @@ impl Journal {
             damage: Mutex::new(Damage::recover(disk.clone(), &names)?),
             held_back: Mutex::default(),
             unread: Mutex::default(),
+            suspects: Mutex::default(),
             is_refilling: AtomicBool::new(is_new || is_marked),
             disk,
             tier: None,
@@ -136,7 +139,21 @@ impl Journal {
 
     /// The entry at an address that the index gave.
     pub fn read(&self, address: Address) -> Result<Entry<'static>> {
-        self.read_if_whole(address)?.map(|(entry, _)| entry).ok_or(Error::DamagedJournal(address.0))
+        let read = self.read_if_whole(address).and_then(|it| it.ok_or(Error::DamagedJournal(address.0)));
+        if matches!(read, Err(Error::DamagedJournal(_))) {
+            let start = self.files.lock().starts.range(..=address.0).next_back().copied();
+            self.suspects.lock().insert(start.unwrap_or(0), address);
+        }
+        Ok(read?.0)
+    }
+
+    /// The files in which a [read](Self::read) has failed since the last call, unless it met damage that is known.
+    pub fn take_suspect_files(&self) -> Vec<Range<Address>> {
+        let mut suspects = std::mem::take(&mut *self.suspects.lock());
+        suspects.retain(|_, at| self.damage.lock().end_of(*at).is_none());
+        let (written, files) = (self.written(), self.files.lock());
+        let end_of = |start: u64| files.starts.range(start + 1..).next().map_or(written, |it| Address(*it));
+        suspects.into_keys().map(|start| Address(start)..end_of(start).min(written)).collect()
     }
 
     /// The entry at `address` and the address after it, or `None` where the journal ends or is torn.
