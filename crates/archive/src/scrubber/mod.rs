@@ -23,6 +23,7 @@ use futures_util::future::join_all;
 use parking_lot::MutexGuard;
 use tallyline_protocol::wire::FromArchive;
 use tallyline_protocol::{Bundle, LossNotice, Record, SealHeader, SecretKey};
+use tokio::sync::{Mutex, Notify};
 use tokio::time::sleep;
 
 pub(crate) use self::cold::run_on_cold;
@@ -51,6 +52,10 @@ struct Scrubber<'a> {
     rested: Cell<Instant>,
     /// The damage that has had all that the spares in cold storage can give.
     spared: RefCell<Vec<(Address, Address)>>,
+    /// Held while the end of some damage may be sought. Another reader would take the end so far for the beginning of an entry.
+    searching: Mutex<()>,
+    /// Ends the rest between two scans.
+    scan_now: Notify,
 }
 
 /// An entry that belongs at `address`, in a damaged stretch that ends at `limit`.
@@ -117,7 +122,15 @@ pub(crate) fn show_alarm(store: &Store, metrics: &Metrics) {
 
 impl<'a> Scrubber<'a> {
     fn new(store: &'a Store, metrics: &'a Metrics, identity: &'a SecretKey) -> Self {
-        Self { store, metrics, identity, rested: Cell::new(Instant::now()), spared: RefCell::default() }
+        Self {
+            store,
+            metrics,
+            identity,
+            rested: Cell::new(Instant::now()),
+            spared: RefCell::default(),
+            searching: Mutex::default(),
+            scan_now: Notify::new(),
+        }
     }
 
     fn damage(&self) -> MutexGuard<'_, Damage> {
@@ -134,7 +147,8 @@ impl<'a> Scrubber<'a> {
                 self.metrics.scrubs.inc();
             }
             from = Address(0);
-            self.rest(BETWEEN_SCANS).await;
+            _ = tokio::time::timeout(BETWEEN_SCANS, self.scan_now.notified()).await;
+            self.rested.set(Instant::now());
         }
     }
 
@@ -142,10 +156,12 @@ impl<'a> Scrubber<'a> {
     /// an address at which no entry begins.
     async fn keep_reading_suspects(&self) -> Result<()> {
         loop {
+            self.rest(POLL).await;
             for Range { start, end } in self.store.journal.take_suspect_files() {
+                // Rot seldom comes alone, and the alarm falls as soon as what is known has been mended.
+                self.scan_now.notify_one();
                 self.read(start, end).await;
             }
-            self.rest(POLL).await;
         }
     }
 
@@ -197,6 +213,7 @@ impl<'a> Scrubber<'a> {
 
     /// The last run may have stopped before it found where some damage ends.
     async fn finish_searches(&self) {
+        let _searching = self.searching.lock().await;
         let stretches = self.damage().stretches();
         for (from, to) in stretches {
             self.note_damage(from, to).await;
@@ -221,12 +238,14 @@ impl<'a> Scrubber<'a> {
 
     /// Returns where the entry ends, or the damage in its place.
     async fn read_entry(&self, at: Address) -> Address {
+        let searching = self.searching.lock().await;
         let next = match self.end_of_damage(at).or_else(|| self.after_on_disk(at)) {
             Some(next) => next,
             // A read that was given up says nothing of the journal.
             None if self.store.cold.is_stopping() => Address::MAX,
             None => self.note_damage(at, Address(at.0 + 1)).await,
         };
+        drop(searching);
         self.pace().await;
         next
     }
