@@ -105,7 +105,7 @@ class Deceived:
         for number, gateways.trick in enumerate(itertools.cycle(TRICKS)):
             if number and not self.session.running():
                 return
-            # A wallet rightly pays through an archive if the recorder, which plays every gateway, is late to take its call.
+            # A wallet rightly pays through an archive if the recorder, which plays every gateway, is late.
             for again in ("", "-again", "-once-more"):
                 bill = self.market.account, PRICE, f"bill-{number}{again}"
                 await purse.insist(*bill, trick=gateways.trick, timed=True, owed=True, **route)
