@@ -12,6 +12,7 @@
 | The SDK's "fetches the next allowance…" | The bank had 2 s to answer. | It waits for the answer, and then for the same 2 s, in which a second request would still show. It no longer limits how soon the bank is asked. |
 | The SDK's "gets a turn from a device that pays faster than it reads", which failed here | A late wallet posts its payment to an archive, and the mock archive parsed that body as JSON. | Three mocks that did so now take such a request. |
 | The black box's `the_liars_were_heard`, which failed here at a load of 470 | The recorder plays the lying gateways, and was 1.5 s late. The wallet rightly paid through an archive, and so never met the lie. | The check is unchanged. The recorder pays up to two more bills, until the lie has been told. |
+| The archive's `a_fresh_feed_tells_of_each_payment…`, which is new, and failed here and in 7 more runs of 60 | It took bundles to be stored in the order of their stamps, but their bodies come from several validators at once. | It waits for the first to be stored before it stamps the others, and passed 60 of 60. |
 | `the_next_allowance_is_fetched…` | **A stall of a second makes a payment late, and a late wallet asked the archives.** Stopping the test's process at random for 10 ms to 1.2 s failed it in 9 runs of 120, each with 4 to 6 questions to the archive. | The test is right, and is unchanged. The cause is the product's, and belongs to [the retry rule](../overload/one-retry-rule.md). It is still there: under the new rule 20 runs of 120 failed so. |
 | `migrate` within 120 s | It makes 528 syncs in a row, for a whole network's folders. | Unchanged. It fails only once a sync takes 227 ms, which took 70 networks on one disk. |
 

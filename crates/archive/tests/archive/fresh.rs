@@ -100,6 +100,8 @@ async fn a_fresh_feed_tells_of_each_payment_that_votes_which_the_archive_lacks_m
     let [whole, scattered, hidden, short] = [1, 4, 7, 10].map(|payee| rig.payment(payee - 1, payee, 0, 1));
     rig.stamp(&[short], 2..4, &[]);
     rig.stamp(&[whole], 2..6, &[]);
+    // Bundles that come together are stored in any order, and this one must be the oldest.
+    assert!(undecided(&rig, 1).await.0.is_some());
     rig.stamp(&[hidden], 2..5, &[]);
     for voter in 2..6 {
         rig.stamp(&[scattered, rig.payment(20, 23, voter.into(), 1)], [voter], &[]);
