@@ -264,6 +264,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Three tests that failed now and then](testing/flaky-tests-at-their-roots.md), and their causes.
 - [The tests' networks share one disk](testing/one-disk-for-all-tests.md): why the whole test failed, and how its steps now take turns.
 - [Tests that went by the clock](testing/tests-that-go-by-the-clock.md): the cause of each, two wrong guesses, and how open bugs are pinned.
+- [What testers of the fixes found](testing/testers-of-the-fixes.md): how many bugs each group of fixes brought in, and which tests are weaker.
 - [Smaller crates, and modules with no circles](testing/rooms.md): the courier, passes and API types, and why the till and the amendments stayed.
 - [The quick test](testing/quick-test.md): what a newcomer runs, and what it leaves to the full one.
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
