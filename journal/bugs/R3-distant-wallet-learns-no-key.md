@@ -19,6 +19,6 @@ A longer limit, or one that doubles, would have made every command wait longer b
 
 **What remains.** A round trip of over 800 ms cannot be measured within the second, so such a line still fails. So does an SDK wallet whose line cannot carry 16 amendments in 3 s.
 
-**Cost.** A slow answer costs the server one more connection. A hung server that is far away costs four more round trips, and a liar that sends 1 kB a second can hold a request for 21 s.
+**Cost.** A slow answer costs the server one more connection. A hung server that is far away costs four more round trips, and a liar that sends 1 kB a second can hold a request for 21 s, [unless most archives have answered](R3-dripping-archive-held-up-starts.md).
 
 **Test.** `a_far_or_narrow_line_is_waited_for_and_a_hung_server_is_not`, in virtual time.

@@ -17,7 +17,7 @@ An archive that is building its index answers from the files that it reads for t
 | A new kind of answer to the old question | An old validator cannot read it. After a power cut it would wait for the archive, which waits for its log. |
 | The old question, with bit 15 of the index set | An old archive answers that it has no seal of such a validator. This was chosen. |
 
-**What remains.** An archive of an earlier release shows no vote. One that builds a lost index reads back only until it has seen every log, so until the index is built it misses a vote in an earlier file that the log has still not reached.
+**What remains.** A retired key's vote [is ignored](R3-retired-keys-vote-kept-a-newcomer-waiting.md). An archive of an earlier release shows no vote. One that builds a lost index reads back only until it has seen every log, so until the index is built it misses a vote in an earlier file that the log has still not reached.
 
 **Cost.** One more small question at each start, in the same round trip, and one new message. A validator whose key has signed a vote elsewhere now halts at its next start, if an archive holds that vote.
 One test of `settle` forged such a vote and then restarted the honest program, so it now pauses that validator instead.

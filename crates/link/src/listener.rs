@@ -2,7 +2,7 @@
 //!
 //! Handshakes have threads of their own, so a flood of them takes those threads and nothing from the links that are
 //! open. They begin when the [`Gate`] lets them. A client that connects and says nothing costs only a place among the pending
-//! handshakes. When those are full a newcomer is refused, unless another network has far more. A slot is given only once the client's key is known, and each listed key
+//! handshakes. When those are full a newcomer is refused, unless another network has far more, or its own address has such a client. A slot is given only once the client's key is known, and each listed key
 //! has slots of its own, so no number of strangers can keep it out.
 
 use std::io;
@@ -214,7 +214,7 @@ async fn accept_sockets(mut turns: Turns, acceptor: Arc<Acceptor>) {
         tokio::spawn(async move {
             tokio::select! {
                 () = place.lost() => {}
-                outcome = acceptor.admit(socket, address) => if let Err(error) = outcome {
+                outcome = acceptor.admit(socket, address, &place) => if let Err(error) = outcome {
                     tracing::debug!(%address, %error, "did not let a client in");
                 },
             }
@@ -223,9 +223,11 @@ async fn accept_sockets(mut turns: Turns, acceptor: Arc<Acceptor>) {
 }
 
 impl Acceptor {
-    async fn admit(&self, socket: TcpStream, address: SocketAddr) -> Result<()> {
+    async fn admit(&self, socket: TcpStream, address: SocketAddr, place: &Slot) -> Result<()> {
         let handshake = async {
+            place.set_mute(true);
             let started = LazyConfigAcceptor::new(Default::default(), socket).await?;
+            place.set_mute(false);
             // In a crowd, clients give up while they wait for their turn. Their handshakes would keep the queue long.
             if tcp::has_hung_up(&started.io) {
                 return Err(io::ErrorKind::UnexpectedEof.into());

@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -20,6 +20,8 @@ use tokio_util::sync::CancellationToken;
 
 /// How long an HTTP client may take to send its next request before it counts as idle.
 const IDLE: Duration = Duration::from_secs(2);
+/// How long a caller that has sent no hello may keep out others of its own address. A hello follows its connection at once.
+const IDLE_IF_MUTE: Duration = Duration::from_millis(50);
 /// How many addresses are searched for an idle slot, for one newcomer. The next newcomer's search goes on from there.
 const ADDRESSES_SEARCHED: usize = 32;
 /// In an even crowd, a network may have so many handshakes more than another by chance.
@@ -80,6 +82,7 @@ struct Holder {
     used_at: AtomicU64,
     /// How many [`InUse`] there are.
     uses: AtomicUsize,
+    is_mute: AtomicBool,
     evicted: CancellationToken,
 }
 
@@ -187,13 +190,14 @@ impl Slots {
         let mut taken = table.taken.lock();
         let own = Prefix::of(address, ADDRESS);
         if taken.count(own) >= share {
-            table.evict(&mut taken, own, table.idle)?;
+            table.evict_after(&mut taken, own, table.idle, IDLE_IF_MUTE)?;
         } else if taken.count(EVERYONE) >= table.capacity {
             table.make_room(&mut taken, address)?;
         }
         let holder = Arc::new(Holder {
             used_at: table.now().into(),
             uses: 0.into(),
+            is_mute: false.into(),
             evicted: CancellationToken::new(),
         });
         let number = taken.newest;
@@ -237,14 +241,21 @@ impl Table {
 
     /// Takes an address's quietest slot from its holder, if it has been `quiet` for so long.
     fn evict(&self, taken: &mut Taken, address: Prefix, quiet: Duration) -> Option<()> {
+        self.evict_after(taken, address, quiet, quiet)
+    }
+
+    /// The same, with another time for a slot that is `mute`.
+    fn evict_after(&self, taken: &mut Taken, address: Prefix, quiet: Duration, mute: Duration) -> Option<()> {
         let now = self.now();
-        let used_at = |holder: &Holder| {
-            if holder.uses.load(Relaxed) > 0 { u64::MAX } else { holder.used_at.load(Relaxed) }
+        let left_and_used_at = |holder: &Holder| {
+            let used_at = if holder.uses.load(Relaxed) > 0 { u64::MAX } else { holder.used_at.load(Relaxed) };
+            let allowed = if holder.is_mute.load(Relaxed) { mute } else { quiet };
+            (allowed.saturating_sub(Duration::from_micros(now.saturating_sub(used_at))), used_at)
         };
         let evicted = taken.change(address.first, |slots| {
-            let (used_at, number) = slots.iter().map(|(&number, holder)| (used_at(holder), number)).min()?;
-            let is_quiet = Duration::from_micros(now.saturating_sub(used_at)) >= quiet;
-            if is_quiet { slots.remove(&number) } else { None }
+            let ((left, _), number) =
+                slots.iter().map(|(&number, it)| (left_and_used_at(it), number)).min()?;
+            if left.is_zero() { slots.remove(&number) } else { None }
         });
         evicted.map(|holder| holder.evicted.cancel())
     }
@@ -324,6 +335,11 @@ impl Slot {
         Evictor(Arc::downgrade(&self.holder))
     }
 
+    /// Notes whether the caller has yet to send its hello. No work is lost with such a slot, so it soon gives way within its address.
+    pub(crate) fn set_mute(&self, is_mute: bool) {
+        self.holder.is_mute.store(is_mute, Relaxed);
+    }
+
     /// Notes that the connection is in use.
     pub fn touch(&self) {
         self.holder.used_at.store(self.table.now(), Relaxed);
@@ -357,6 +373,18 @@ impl Drop for Slot {
 #[cfg(test)]
 mod requests {
     use super::*;
+
+    #[test]
+    fn a_mute_call_gives_way_to_its_neighbour_and_a_begun_handshake_does_not() {
+        let (address, second) = (IpAddr::from([10, 9, 0, 1]), Duration::from_secs(1));
+        let slots = Slots(Table { opened: Instant::now() - second, ..Table::new(8, 3600 * second) }.into());
+        let held = [(); 2].map(|()| slots.take(address).unwrap());
+        held.iter().for_each(|it| it.holder.used_at.store(0, Relaxed));
+        assert!(slots.take(address).is_none());
+        held[1].set_mute(true);
+        assert!(slots.take(address).is_some());
+        assert_eq!(held.each_ref().map(|it| it.holder.evicted.is_cancelled()), [false, true]);
+    }
 
     #[test]
     fn an_even_crowd_throws_out_no_begun_handshake_but_a_crowd_of_one_network_gives_way() {

@@ -11,7 +11,7 @@ use tallyline_poll::is_majority;
 use tallyline_protocol::{ServiceInfo, random};
 use tokio::task::spawn_blocking;
 
-use super::patience::Wait;
+use super::patience::{Wait, gather};
 use super::{Amended, Amendments};
 use crate::client::{self, CallError};
 
@@ -69,7 +69,17 @@ impl Amendments {
 
     async fn ask_all(&self, patience: Duration) -> Vec<Result<(bool, Vec<Amended>), CallError>> {
         let network = self.network();
-        join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http, patience))).await
+        let archives = &network.file().archives;
+        let questions = Vec::from_iter(archives.iter().map(|archive| self.ask(&archive.http, patience)));
+        let mut answers = gather(questions, |it| matches!(it, Ok((true, _))), patience).await;
+        // An archive may have been cut off just as its amendment took effect.
+        if answers.len() < archives.len()
+            && let Err(error) = self.blocking(Self::save).await
+        {
+            tracing::warn!(%error, "an amendment was not saved, and will be fetched again");
+        }
+        answers.resize_with(archives.len(), || Err(CallError::Silent));
+        answers
     }
 
     /// Asks one archive after another, for ever, and gives each what it lacks. It asks validators too: now and then, and at every turn unless most archives answer.

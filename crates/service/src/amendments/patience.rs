@@ -1,13 +1,16 @@
 //! How long to wait for a server that is asked for amendments.
 //!
-//! Callers wait for every server, so one that hangs must cost little. But a new connection takes several round trips, and a long answer
+//! Callers may have to wait for every server, so one that hangs must cost little. But a new connection takes several round trips, and a long answer
 //! on a narrow line takes longer still. So the wait is lengthened only by what a hung server cannot show: its distance, and bytes that arrive.
 
 use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tallyline_link::is_in_reach;
+use tallyline_poll::is_majority;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// The distance is measured with a connection of its own, so only when the answer has taken this long.
@@ -18,6 +21,26 @@ const ROUND_TRIPS: u32 = 4;
 const TIME_A_BYTE: Duration = Duration::from_millis(1);
 /// What a liar can add by sending slowly.
 const MOST_FOR_BYTES: Duration = Duration::from_secs(20);
+
+/// The answers to `questions`, in the order in which they come. Once most have answered in whole, the others get as long again as that
+/// took, and `patience`. So a few that send slowly hold nobody up, and those on a line like the majority's are still heard.
+pub(super) async fn gather<T>(
+    questions: Vec<impl Future<Output = T>>,
+    is_whole: fn(&T) -> bool,
+    patience: Duration,
+) -> Vec<T> {
+    let (mut open, mut answers, began) = (FuturesUnordered::from_iter(questions), Vec::new(), Instant::now());
+    let asked = open.len();
+    while !is_majority(answers.iter().filter(|it| is_whole(it)).count(), asked) {
+        let Some(answer) = open.next().await else { break };
+        answers.push(answer);
+    }
+    let end = Instant::now() + began.elapsed() + patience;
+    while let Ok(Some(answer)) = timeout_at(end, open.next()).await {
+        answers.push(answer);
+    }
+    answers
+}
 
 /// The wait for one answer.
 pub(super) struct Wait {
@@ -93,6 +116,24 @@ mod tests {
             }
         };
         (wait.on_line(call, answer).await.is_some(), wait.began.elapsed().as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_server_is_waited_for_only_until_most_have_answered_in_whole() {
+        for (servers, expected) in [
+            ([(10, true), (20, true), (40_000, true)], (2, 1040)),
+            ([(10, true), (20, true), (900, true)], (3, 900)),
+            ([(3000, true), (3000, true), (5000, true)], (3, 5000)),
+            ([(10, true), (20, false), (9000, true)], (3, 9000)),
+        ] {
+            let ask = |(ms, is_whole)| async move {
+                sleep(Duration::from_millis(ms)).await;
+                is_whole
+            };
+            let began = Instant::now();
+            let answers = gather(servers.map(ask).into(), |&it| it, Duration::from_secs(1)).await;
+            assert_eq!((answers.len(), began.elapsed().as_millis()), expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]

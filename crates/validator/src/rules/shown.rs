@@ -22,8 +22,10 @@ pub fn is_vouched_for(witness: WitnessStatus, now: Timestamp) -> bool {
     witness.is_current && now.since(witness.clock) <= LEAP
 }
 
-/// Whether an archive's newest seal or vote is a retired key's, and the log lacks it. Either both disks are from before the change of
+/// Whether an archive's newest seal is a retired key's, and the log lacks it. Either both disks are from before the change of
 /// key, or the archive lies and has that key. So it stops nothing, but it does not vouch for the disks either.
+///
+/// A retired key's vote casts no such doubt, since honest archives keep any vote that a client posts.
 pub fn lacks_retired_seal(
     identity: &Identity,
     history: &History,
@@ -31,7 +33,8 @@ pub fn lacks_retired_seal(
     shown: &SealOrVote,
 ) -> Result<bool, Error> {
     let newest = history.head_if_whole(Sequence(published.0 - 1))?;
-    Ok(shown.term() < identity.term()
+    Ok(matches!(shown, SealOrVote::Seal(_))
+        && shown.term() < identity.term()
         && newest.is_none_or(|head| head.header.term <= shown.term())
         && compare(identity, history, published, shown)?.is_some())
 }

@@ -397,6 +397,27 @@ fn a_retired_key_stops_no_validator_and_casts_doubt_only_before_the_new_keys_fir
 }
 
 #[test]
+fn a_retired_keys_vote_casts_no_doubt_since_anyone_can_post_one_to_an_archive() {
+    let mut site = Site::new();
+    let (old, old_witness) = (site.disk.snapshot(), site.witness_disk.snapshot());
+    let mut running = site.start().unwrap();
+    let publication = site.commit(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
+    let answer = &publication.answers[0].1;
+    let vote = SealOrVote::Vote(answer.bundle, answer.vote.clone().unwrap());
+    site.disk.restore(&old);
+    site.witness_disk.restore(&old_witness);
+    site.restart_witness_on(site.witness_disk.clone());
+    let Identity { index, salt, .. } = site.identity;
+    site.sample.change_key(index, site.now.wall + std::time::Duration::from_secs(30));
+    let (network, key) = (site.sample.network.clone().into(), site.sample.validators[2].clone());
+    site.identity = Identity { salt, ..Identity::new(network, index, key) };
+    let running = site.start().unwrap();
+    let (history, published) = (running.chain.history(), running.stamper.published());
+    let lacks = |shown| lacks_retired_seal(&site.identity, history, published, &shown).unwrap();
+    assert_eq!([SealOrVote::Seal(publication.record.seal), vote].map(lacks), [true, false]);
+}
+
+#[test]
 fn a_witness_vouches_only_with_a_timely_clock_and_once_it_has_been_used_since_an_interruption() {
     for (entries, lag_s, vouches) in
         [(MAX_UNSIGNED, 0, false), (MAX_UNSIGNED + 1, 5, true), (MAX_UNSIGNED + 1, 6, false)]
