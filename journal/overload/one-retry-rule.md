@@ -63,7 +63,7 @@ The last row may be the machine's doing, or a collapse that is left. A gate's th
 ## The price
 
 - After two gateways have said that they are overloaded, an archive's turn comes within 21 s, where it came at 2.2 s. With one or two gateways it is as before.
-- A backlog comes back at its own times, and ignores `retry_after_ms`. So a payment can wait about as long again after there is room. The same holds after an outage in which gateways answer `no_quorum`, as they do when the archives are down too. That was 4 s.
+- A backlog comes back at its own times, and ignores `retry_after_ms`. So a payment can wait about as long again after there is room. A run, or a payment that gateways answer `no_quorum`, [waits 4 s or an eighth of its age](../bugs/R3-payments-slept-long-after-an-outage.md). That was 4 s at any age.
 - With every gateway and archive hung, a Rust wallet goes straight to the validators within 9 s, where it took 3.
 - A Rust wallet no longer leaves a gateway that takes its link and says nothing after 200 ms, but at the first hedge. Its runs no longer have a window, and no longer race gateways.
 

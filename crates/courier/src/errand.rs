@@ -1,8 +1,8 @@
 //! The retry rule of a wallet, for one payment or one run: which server is called next, and when. No I/O. `docs/protocol.md` states it.
 //!
 //! In its first second an errand hurries past servers that fail or are silent, to four gateways and five archives at most. After that it makes one
-//! call at a time, and each wait is about as long as all the earlier ones together. A server that is busy is never a reason to call sooner, to call
-//! more, or to ask anyone a question. Sending the same bytes twice never pays twice, so the rule can cost only time.
+//! call at a time, and each wait is about as long as all the earlier ones together. They grow more slowly in an outage through which no gateway holds it.
+//! Sending the same bytes twice never pays twice, so the rule can cost only time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,6 +20,8 @@ use crate::retry::{COPIES_IN_TIME, FIRST_DEADLINE, SILENCE, before_deadline};
 const MAX_ARCHIVES: usize = 5;
 /// Two moves go to gateways, and then one to an archive.
 const MOVES_BETWEEN_ARCHIVES: usize = 2;
+/// Nobody tells a stranded errand when an outage ends, so its waits grow only with this part of its age.
+const STRANDED_DIVISOR: u32 = 8;
 const HEDGES: u32 = COPIES_IN_TIME as u32 - 1;
 
 /// Whom an errand calls.
@@ -159,6 +161,8 @@ pub struct Errand {
     is_heard: bool,
     /// Whether a server has said why the payment must wait.
     is_explained: bool,
+    /// Whether the last gateway to answer gave what may be an outage's answer, and did not hold it: `no_quorum`, or `busy` to a run.
+    is_stranded: bool,
     dice: SmallRng,
     steps: VecDeque<Step>,
 }
@@ -223,6 +227,7 @@ impl Errand {
             is_as_new: true,
             is_heard: false,
             is_explained: false,
+            is_stranded: false,
             dice,
             steps: VecDeque::new(),
         };
@@ -311,6 +316,9 @@ impl Errand {
         let is_replaced = match server {
             Server::Gateway(gateway) => {
                 self.round.unreached_gateways += usize::from(!had_copy && setback == Setback::Unreachable);
+                if setback != Setback::Unreachable {
+                    self.is_stranded = setback == Setback::Unable || had_copy && !self.plan.is_single;
+                }
                 self.is_as_new &= !had_copy || setback == Setback::Unreachable;
                 // A sign of life counts only while some gateway still has the payment.
                 if had_copy && setback == Setback::Unreachable && !self.round.has_met_busy {
@@ -329,7 +337,9 @@ impl Errand {
         };
         // Neither of these comes of a lack of room, so calling again soon feeds no overload.
         if !is_replaced && matches!(setback, Setback::Unreachable | Setback::Refused) {
-            self.move_soon(now);
+            self.move_within(now, now.since(self.born).clamp(PROMISED, LONGEST_BACKOFF));
+        } else if self.is_stranded {
+            self.move_within(now, LONGEST_BACKOFF.max(now.since(self.born) / STRANDED_DIVISOR));
         }
     }
 
@@ -439,7 +449,8 @@ impl Errand {
         self.round = Round::default();
         self.hang_up(|it| !it.is_live_at_a_gateway());
         let is_to_archive = before_archive == 0 && self.call_archive(now);
-        if !is_to_archive {
+        // The archive may hang, so it does not take the place of a gateway that may have its quorum back.
+        if !is_to_archive || self.is_stranded && !self.tries.iter().any(Try::is_live_at_a_gateway) {
             self.call_next(now);
         }
         if self.moves > 1 {
@@ -451,8 +462,7 @@ impl Errand {
         self.stage = Stage::Waiting { until: self.after(now, wait), before_archive };
     }
 
-    fn move_soon(&mut self, now: Timestamp) {
-        let longest = now.since(self.born).clamp(PROMISED, LONGEST_BACKOFF);
+    fn move_within(&mut self, now: Timestamp, longest: Duration) {
         let soon = now + longest - self.random_up_to(longest / 2);
         let is_left_alone = !self.tries.iter().any(Try::is_live_at_a_gateway);
         if let (Stage::Waiting { until, .. }, true) = (&mut self.stage, is_left_alone) {

@@ -455,19 +455,31 @@ test("gateways that all pretend an overload keep a payment from the archives for
 test("a holder that keeps a payment after an outage costs it as long again, and four seconds", async (t) => {
   const timed = virtualTime(t);
   for (const end of [300, 3000, 7000, 31_000]) {
-    const unproved = await copiesOf(timed, 2 * end + 4100, outage, () => NO_QUORUM);
+    const began = performance.now();
+    const gateway = (copy: number) => (copy === 1 || performance.now() - began < end ? outage(copy) : "pays");
+    const archive = (at: number) => (at < end ? NO_QUORUM : "pays");
+    const unproved = await copiesOf(timed, 2 * end + 4100, gateway, archive);
+    // If every gateway keeps it, it waits for an archive's turn, which is every third move.
+    const kept = await copiesOf(timed, 8 * end + 28_100, outage, archive);
     const proved = await copiesOf(
       timed,
       2 * end + 4100,
       () => ({ showsUntil: end }),
       () => "hangs",
     );
-    for (const { atGateways, atArchives } of [unproved, proved])
-      ok(
-        [...atGateways, ...atArchives].some((at) => at >= end),
-        `${end} ms`,
-      );
+    ok(unproved.paidAt && kept.paidAt && proved.atGateways.some((at) => at >= end), `${end} ms`);
   }
+});
+
+test("a payment that no gateway holds through an outage comes back within four seconds, though the archives hang", async (t) => {
+  const { atGateways } = await copiesOf(
+    virtualTime(t),
+    32_000,
+    () => NO_QUORUM,
+    () => "hangs",
+  );
+  const waits = atGateways.map((at, copy) => (atGateways[copy + 1] ?? 32_000) - at);
+  ok(Math.max(...waits) <= 4100 && atGateways.length <= 72, JSON.stringify(atGateways));
 });
 
 test("a payment that every gateway keeps after a notice reaches an archive before its deadline", async (t) => {

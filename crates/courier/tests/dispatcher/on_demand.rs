@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_courier::{Caller, CourierOptions, Dialling, Order, Outcome, Setback, retry};
+use tallyline_courier::{
+    Caller, CourierOptions, Dialling, Errand, Order, Outcome, Plan, Server, Setback, Step, retry,
+};
 use tallyline_link::Call;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Attempt, Failure};
@@ -28,6 +30,8 @@ enum Gateway {
     Holds,
     /// The same, and it shows notices as an honest one does, of an outage that lasts until this time.
     Shows(u64),
+    /// It keeps for ever a copy that comes before this time, and is sound for later ones.
+    HoldsBefore(u64),
     /// It ends each link as soon as it is made.
     Full,
     /// It refuses each call at its gate.
@@ -152,7 +156,10 @@ fn launch_within(
                 Order::Send(route, attempt, _) => {
                     seen.copies.push((at, route, attempt));
                     let answers = match if route > VALIDATORS { archives(at) } else { lines[&route] } {
-                        Gateway::Sound => vec![(50, Event::Alive), (QUORUM_MS, Event::Receipt)],
+                        Gateway::HoldsBefore(end) if at < end => vec![(50, Event::Alive)],
+                        Gateway::Sound | Gateway::HoldsBefore(_) => {
+                            vec![(50, Event::Alive), (QUORUM_MS, Event::Receipt)]
+                        }
                         Gateway::Holds => vec![(50, Event::Alive)],
                         Gateway::Shows(_) => vec![(50, Event::Alive), (250, Event::Notice(at))],
                         Gateway::Full | Gateway::Dead => vec![(0, Event::Link(Err(Setback::Unreachable)))],
@@ -348,10 +355,55 @@ fn gateways_that_all_pretend_an_overload_keep_a_payment_from_the_archives_for_tw
 #[test]
 fn a_holder_that_keeps_a_payment_after_an_outage_costs_it_as_long_again_and_four_seconds() {
     for end in [300, 3000, 7000, 31_000, 200_000] {
-        let unproved = launch_beside(1, Some(2), 2 * end + 4200, outage, |_| NO_QUORUM);
-        assert!(unproved.copies.last().is_some_and(|it| it.0 >= end), "{unproved:?}");
+        let archives = |at| if at < end { NO_QUORUM } else { Gateway::Sound };
+        let gateway = |number| if number == 1 { OUTAGE } else { Gateway::HoldsBefore(end) };
+        let unproved = launch_beside(1, Some(2), 2 * end + 4200, gateway, archives);
+        assert!(unproved.paid_at.is_some(), "{unproved:?}");
+        // If every gateway keeps it, it waits for an archive's turn, which is every third move.
+        let kept = launch_beside(1, Some(2), 8 * end + 28_200, outage, archives);
+        assert!(kept.paid_at.is_some(), "{kept:?}");
         let held = times(&launch(1, Some(2), 2 * end + 4200, |_| Gateway::Shows(end)), false);
         assert!(held.last().is_some_and(|&at| 100 * at >= end), "{held:?}");
+    }
+}
+
+#[test]
+fn what_no_gateway_holds_through_an_outage_comes_back_within_four_seconds_or_an_eighth_of_its_age() {
+    for (is_single, setback) in
+        [(true, Setback::Unable), (false, Setback::Unable), (false, Setback::Overloaded)]
+    {
+        let (mut now, end) = (Sample::EPOCH, Sample::EPOCH + Duration::from_secs(600));
+        let plan = Plan {
+            gateways: 2,
+            first: 0,
+            archives: 3,
+            may_go_straight: false,
+            is_single,
+            handshake: Duration::ZERO,
+            age: Duration::ZERO,
+            is_old: false,
+            expires: end + Duration::from_secs(86_400),
+            seed: 1234,
+        };
+        let (mut errand, mut copied_at, mut copies) = (Errand::start(now, plan), now, 0);
+        while now < end {
+            // Gateways refuse at once, and archives hang.
+            while let Some(step) = errand.poll_step() {
+                match step {
+                    Step::Dial(gateway, _) => errand.handle_connected(now, gateway),
+                    Step::Send(server @ Server::Gateway(_), _) => {
+                        (copied_at, copies) = (now, copies + 1);
+                        errand.handle_setback(now, server, setback);
+                    }
+                    _ => {}
+                }
+            }
+            now = errand.poll_timeout();
+            let longest = Duration::from_secs(4).max(copied_at.since(Sample::EPOCH) / 8);
+            assert!(now.since(copied_at) <= longest, "{setback:?} at {:?}", now.since(Sample::EPOCH));
+            errand.handle_timeout(now);
+        }
+        assert!(copies <= 100, "{setback:?}: {copies}");
     }
 }
 

@@ -108,6 +108,7 @@ export class Copies<T> {
     }
     this.#errand = new Errand(performance.now(), {
       ...{ gateways, archives: lastResorts, ageMs, leadMs, expiresMs: this.#expiresMs },
+      isSingle: this.options.isHeld,
       isOld: payments.some(({ terms }) => Date.now() - Number(terms.issuedAt / 1000n) > LONGEST_BACKOFF_MS),
       send: (copy) => void this.#send(copy),
       hangUp: (copy) => this.#requests.get(copy)?.end(),

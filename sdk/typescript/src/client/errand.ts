@@ -1,8 +1,7 @@
 // The retry rule, for one payment or one run: which server is called next, and when (protocol §9). It has no timers and makes no requests.
 //
 // In its first second an errand hurries past servers that fail or are silent, to four gateways and five archives at most. After that it makes one
-// call at a time, and each wait is about as long as all the earlier ones together. A server that is busy is never a reason to call sooner, to call
-// more, or to ask anyone a question.
+// call at a time, and each wait is about as long as all the earlier ones together. They grow more slowly in an outage through which no gateway holds it.
 
 import {
   type Attempt,
@@ -22,6 +21,8 @@ import {
 const MAX_ARCHIVES = 5;
 /** Two moves go to gateways, and then one to an archive. */
 const MOVES_BETWEEN_ARCHIVES = 2;
+/** Nobody tells a stranded errand when an outage ends, so its waits grow only with this part of its age. */
+const STRANDED_DIVISOR = 8;
 const HEDGES = COPIES_IN_TIME - 1;
 
 /** One copy at one server. */
@@ -39,6 +40,8 @@ export interface Plan {
   /** The gateways in their order. If `isFirstLost`, those after the first are in another. */
   gateways(isFirstLost: boolean): readonly string[];
   archives(): readonly string[];
+  /** Whether it is one payment, and not a run. */
+  isSingle: boolean;
   /** For how long its bill has been under way. */
   ageMs: number;
   /** By how much its first request takes longer than the rule allows for. */
@@ -84,6 +87,8 @@ export class Errand {
   #isAsNew = true;
   /** Whether a gateway has shown that it works. */
   #isHeard = false;
+  /** Whether the last gateway to answer gave what may be an outage's answer, and did not hold it: `no_quorum`, or `busy` to a run. */
+  #isStranded = false;
 
   /** Begins, by calling the first gateway. */
   constructor(
@@ -150,12 +155,18 @@ export class Errand {
     // A server that fails later than this has many wallets, which must not all call the next at once.
     const isPrompt = nowMs - ended.beganMs < PROMISED_MS + this.plan.leadMs;
     const isLost = setback === "unreachable" || setback === "broken";
+    if (!ended.isArchive && !isLost)
+      this.#isStranded = setback === "unable" || (setback !== "shut" && !this.plan.isSingle);
     const isReplaced = ended.isArchive
       ? (isLost || (setback === "unable" && this.#moves === 0)) && isPrompt && this.#callArchive(nowMs)
       : this.#handleGatewaysSetback(nowMs, setback) && isPrompt && this.#callNext(nowMs);
     // None of these comes of a lack of room, so calling again soon feeds no overload.
     const isNoShortage = setback === "unreachable" || setback === "refused" || (isLost && !isPrompt);
-    if (!isReplaced && isNoShortage) this.#moveSoon(nowMs);
+    const ageMs = nowMs - this.bornMs;
+    if (!isReplaced && isNoShortage)
+      this.#moveWithin(nowMs, Math.min(Math.max(ageMs, PROMISED_MS), LONGEST_BACKOFF_MS));
+    else if (this.#isStranded)
+      this.#moveWithin(nowMs, Math.max(LONGEST_BACKOFF_MS, ageMs / STRANDED_DIVISOR));
   }
 
   /** Makes the calls that are due. */
@@ -215,7 +226,9 @@ export class Errand {
     this.#moves++;
     this.#round = newRound();
     this.#hangUp((it) => !isLiveAtAGateway(it));
-    if (beforeArchive > 0 || !this.#callArchive(nowMs)) this.#callNext(nowMs);
+    const isToArchive = beforeArchive === 0 && this.#callArchive(nowMs);
+    // The archive may hang, so it does not take the place of a gateway that may have its quorum back.
+    if (!isToArchive || (this.#isStranded && !this.isAwaiting)) this.#callNext(nowMs);
     const waitMs =
       (nowMs - (this.#advancedAtMs ?? this.bornMs) + LONGEST_BACKOFF_MS) * (1 - Math.random() / 2);
     this.#stage = {
@@ -225,9 +238,8 @@ export class Errand {
     };
   }
 
-  #moveSoon(nowMs: number): void {
+  #moveWithin(nowMs: number, longestMs: number): void {
     if (this.#stage.is !== "waiting" || this.isAwaiting) return;
-    const longestMs = Math.min(Math.max(nowMs - this.bornMs, PROMISED_MS), LONGEST_BACKOFF_MS);
     this.#stage.untilMs = Math.min(this.#stage.untilMs, nowMs + longestMs * (1 - Math.random() / 2));
   }
 
