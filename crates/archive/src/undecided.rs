@@ -202,10 +202,14 @@ impl QueryContext<'_> {
     }
 
     /// Whether some round has a quorum, with a yes from each `unheld` log that shows no no, and a hidden one from each liar.
+    ///
+    /// Hidden votes are left out for a payment that the horizon covers, since the page says already that it may lack that one. Its
+    /// missing votes may have been skipped, and it would then hold up every read of its accounts for good.
     fn may_be_final(&mut self, location: Location, unheld: ValidatorSet) -> Result<bool> {
         let Some(known) = self.find_at(location)? else { return Ok(false) };
-        Ok(most_yeses(&known.tally, unheld)
-            .is_some_and(|it| confirms(self.quorum, it + self.quorum.byzantine())))
+        let is_covered = Some(known.payment.terms.issued_at) <= self.horizon;
+        let hidden = if is_covered { 0 } else { self.quorum.byzantine() };
+        Ok(most_yeses(&known.tally, unheld).is_some_and(|it| confirms(self.quorum, it + hidden)))
     }
 }
 

@@ -189,6 +189,22 @@ fn a_liar_can_neither_give_an_archive_a_horizon_nor_move_it() {
 }
 
 #[test]
+fn a_payment_that_the_horizon_covers_holds_up_no_read() {
+    for is_skipped in [false, true] {
+        let mut stage = Stage::new();
+        let short = stage.sample.payment(0, 1, 0, 1);
+        if is_skipped {
+            stage.skip(4, Sample::EPOCH);
+        }
+        stage.stamp(0..4, &[short]);
+        stage.wait();
+        let mut context = QueryContext::new(&stage.writer.store);
+        let undecided = context.undecided_of_account(short.terms.payee, Default::default()).unwrap();
+        assert_eq!((context.horizon.is_some(), undecided.is_some()), (is_skipped, !is_skipped));
+    }
+}
+
+#[test]
 fn a_payment_that_lacks_only_a_skipped_vote_is_re_sent_and_in_doubt_until_it_confirms() {
     let mut stage = Stage::new();
     let [short, hopeless] = [0, 2].map(|payer| stage.sample.payment(payer, 1, 0, 1));
