@@ -6,6 +6,7 @@ use std::time::Duration;
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_paperwork::dates;
 use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Account, SecretKey};
 use tallyline_service::{Clock, SystemClock};
 
 use crate::program::{Background, eventually};
@@ -222,4 +223,22 @@ fn a_row_that_the_guard_stops_half_way_is_not_called_unpaid() {
     let report = std::fs::read_to_string(rig.devnet.dir().join("paid.csv")).unwrap();
     assert_eq!(report.matches(",pending,").count(), 20, "{report}");
     rig.assert_spendable("bob", START + 3);
+}
+
+#[test]
+fn a_refusal_that_advises_a_time_names_the_payments_to_a_row_that_it_refuses_for_another_reason() {
+    let rig = Rig::whole();
+    let bank = rig.terms(0, 1).payee.bank;
+    let [ann, bob, cy] = [(); 3].map(|()| Account { bank, key: SecretKey::generate().public() });
+    let write = |name: &str, text: String| std::fs::write(rig.devnet.dir().join(name), text).unwrap();
+    write("ibans.csv", format!("iban,address\nDE00,{ann}\nDE01,{bob}\nDE02,{cy}\n"));
+    let pay = |rows: &str, code| {
+        write("wages.csv", format!("iban,amount_minor,reference\n{rows}"));
+        rig.run(&format!("{PAY} --directory ibans.csv")).expect(code).stderr
+    };
+    let early =
+        rig.run(&format!("pay --dir . --from alice --json --to {ann} --amount 32 --reference early")).json();
+    pay("DE02,32,wage\nDE01,5,invoice 1\n", 0);
+    let refusal = pay("DE00,32,wage\nDE01,5,invoice 2\n", 2);
+    assert!(refusal.contains("--new-since") && refusal.contains(early["id"].as_str().unwrap()), "{refusal}");
 }

@@ -130,8 +130,9 @@ impl<'a> Guard<'a> {
         let counts = |it: &Earlier| kept.contains(&it.id) || open.contains(&it.id);
         let found = repeats.find(places, counts);
         let named = BTreeSet::from_iter(found.values().map(|(_, it)| it.id));
-        let excusable = found.iter().filter(|(_, (likeness, _))| *likeness != Likeness::Reference);
-        let payees = BTreeSet::from_iter(excusable.map(|(&at, _)| rows[at].payee));
+        // A time that is advised for one row excuses the payments to every refused row's payee, once that row is mended.
+        let is_advised = found.values().any(|(likeness, _)| *likeness != Likeness::Reference);
+        let payees = BTreeSet::from_iter(found.keys().filter(|_| is_advised).map(|&at| rows[at].payee));
         let excused =
             Vec::from_iter(payees.iter().flat_map(|&it| repeats.recent_to(it)).filter(|it| counts(it)));
         let also = |&&Earlier { id, payee, amount, reference, issued_at }: &&Earlier| {
