@@ -141,7 +141,9 @@ impl Reach {
     fn is_that_of(&self, last: &Statement) -> bool {
         match self {
             Self::Newest => false,
-            Self::Cut(cut, until) => cut.has_the_heads_of(&last.cut) && last.until == *until,
+            Self::Cut(cut, until) => {
+                cut.has_the_heads_of(&last.cut) && (until.is_none() || last.until == *until)
+            }
             Self::CutOff(time) => last.until == Some(*time),
         }
     }

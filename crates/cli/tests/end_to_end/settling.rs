@@ -136,6 +136,8 @@ fn a_cut_or_a_cut_off_that_is_given_again_adds_a_statement_only_for_a_new_receip
         let runs = ["", "", "--receipt receipt", "--receipt receipt", ""]
             .map(|more| settle(&rig, &format!("{reach} {more}")).json());
         assert_eq!([&runs[1], &runs[3], &runs[4]], [&runs[0], &runs[2], &runs[2]], "{reach}");
+        rig.run("audit --network network.toml --cut books --save-cut settled").expect(0);
+        assert_eq!(settle(&rig, "--cut settled").json(), runs[2], "{reach}");
         assert_eq!(Vec::from_iter(statements(&rig).iter().map(|it| it["payments"].clone())), [0, 1]);
         settle(&rig, "--check").expect(0);
     }
