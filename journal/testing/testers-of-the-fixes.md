@@ -23,6 +23,7 @@ The core's tester also recorded 44,385 payments under 1,397 faults, and found no
 | Tills | 10 | At least 4 | A refund by a sale's label was confirmed, and never paid. |
 | Balances, restores and the gate | 5 | 3 | A retired key's vote kept a newcomer waiting. |
 | The retry rule | 4 | 2, and one made worse | Payments ended up to 24 s late after an outage. |
+| The second fixes of bills, tills and settlement | 6 | Not settled | A repeated refund was paid again after the bank had returned part of a duplicate. |
 
 The README's known issues have those that are still open.
 
